@@ -2,7 +2,7 @@
 PYTHON ?= $(shell /usr/bin/python3 -c "import ensurepip, tomllib" 2>/dev/null && echo /usr/bin/python3 || echo python3)
 BIN := .venv/bin
 
-.PHONY: run test test-lowest lint install lock
+.PHONY: run test test-lowest lint docs install lock
 
 run: install
 	$(BIN)/qlease run examples/grover.qasm
@@ -17,6 +17,10 @@ lint: install
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+
+# Regenerates the pages of docs/reference that come from the code.
+docs: install
+	$(BIN)/python docs/generate_reference.py
 
 install: .venv/installed
 

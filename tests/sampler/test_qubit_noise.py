@@ -115,7 +115,7 @@ def test_counts_match_the_density_matrix(seed, is_clifford):
     counts = sample_counts(build_scheduled_job(operations, [times_ms], NOISY_SPEC, shots))
     observed = np.array([counts.get(f"{key:04b}", 0) for key in range(16)])
     assert (np.abs(observed - shots * twirled) <= 5 * np.sqrt(shots * twirled) + 1).all()
-    # The bound on the distance from exact relaxation is that of docs/sampling.md.
+    # The bound on the distance from exact relaxation is that of docs/reference/sampling.md.
     assert np.abs(observed / shots - exact).sum() / 2 < 0.13
 
 

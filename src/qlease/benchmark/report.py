@@ -66,7 +66,7 @@ class RoleUsage(msgspec.Struct, frozen=True):
 
 
 class BenchmarkReport(msgspec.Struct, frozen=True, kw_only=True):
-    """`docs/benchmarks.md` defines each field."""
+    """`docs/reference/benchmarks.md` defines each field."""
 
     format_version: int = 1
     workload: str

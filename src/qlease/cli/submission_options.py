@@ -26,7 +26,7 @@ SUBMISSION_OPTIONS: dict[str, tuple[Any, Any]] = {
         int,
         Option("--executions", min=1, metavar="N", help="Runs on the testbed [as many as the shots need]."),
     ),
-    "ideal": (bool, Option("--ideal", help="Sample without pair noise.")),
+    "ideal": (bool, Option("--ideal", help="Sample without hardware noise.")),
     "noise": (
         list[str],
         Option("--noise", metavar="KEY=VALUE,...", help="This program's t1_ms, initial_fidelity, ...; repeatable."),

@@ -34,23 +34,25 @@ GATEWAY_KEY = web.AppKey("gateway", Gateway)
 # The status that the metrics record for a request whose client disconnected, as in nginx.
 CLIENT_CLOSED_REQUEST = 499
 
+# The routes that need a token.
+ROUTES = [
+    *program_routes.ROUTES,
+    *batch_routes.ROUTES,
+    *stream_routes.ROUTES,
+    *pair_routes.ROUTES,
+    *user_routes.ROUTES,
+    *testbed_routes.ROUTES,
+    *cluster_routes.ROUTES,
+    *storage_routes.ROUTES,
+]
+
 
 def build_application(gateway: Gateway) -> web.Application:
     application = web.Application(middlewares=[_handle_request])
     application[GATEWAY_KEY] = gateway
     application.add_routes(PublicRoutes(gateway).list_routes())
-    for module in (
-        program_routes,
-        batch_routes,
-        stream_routes,
-        pair_routes,
-        user_routes,
-        testbed_routes,
-        cluster_routes,
-        storage_routes,
-    ):
-        for method, path, handler in module.ROUTES:
-            application.router.add_route(method, path, _require_token(gateway, handler))
+    for method, path, handler in ROUTES:
+        application.router.add_route(method, path, _require_token(gateway, handler))
     application.on_response_prepare.append(lambda request, response: gateway.headers.add_headers(request, response))
     return application
 

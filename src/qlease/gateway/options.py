@@ -10,7 +10,7 @@ MIB = 1 << 20
 
 @dataclass(frozen=True, kw_only=True)
 class GatewayLimits:
-    """The limits of one gateway. `docs/http-api.md` lists them."""
+    """The limits of one gateway. docs/reference/limits.md lists them."""
 
     max_submission_bytes: int = 80 * MIB
     max_body_bytes: int = 64 * 1024

@@ -37,8 +37,11 @@ class RunOptions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     The program object reports them.
     """
 
+    # Testbed keys that are replaced for this program on every device, such as `{"t1_ms": 50}`.
     noise: ProgramNoise | None = None
+    # Whether a route's hops generate at once or one after another. The default is the cluster's setting.
     swapping: Literal["parallel", "sequential"] | None = None
+    # The longest time from the first herald of a multi-hop attempt to its last.
     cutoff_ms: Annotated[float, Meta(gt=0, le=1e12)] | None = None
 
     def get_run_options(self) -> "RunOptions":
@@ -47,28 +50,37 @@ class RunOptions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class Submission(RunOptions, frozen=True, forbid_unknown_fields=True):
-    """The body of `POST /v1/programs` and `POST /v1/batches`.
+    """The body of `POST /v1/programs`, `/v1/batches` and `/v1/estimates`."""
 
-    `bindings` lists the values of each OpenQASM 3 `input`, one for each point. `executions` and `shots` are per point.
-    Without `executions`, the compiler chooses as many as give the counts their binomial error.
-    `max_iterations` bounds each loop on measured bits. `sources` replaces `source` and `bindings` in a batch of
-    different circuits, each of which is one point.
-    """
-
+    # OpenQASM 2, OpenQASM 3 or Stim text. It is required unless a batch has `sources`.
     source: str = ""
+    # Each qubit's part, in declaration order. The default is an automatic partition.
     partition: tuple[int, ...] | None = None
+    # The number of parts of an automatic partition. The default is the fewest that fit, and at least 2.
     processor_count: int | None = None
+    # Whether `partition` holds the indices of physical processors.
     pinned: bool = False
+    # The runs on the testbed for each point. The default is as many as give the counts their binomial error.
     executions: int | None = None
+    # The bitstrings for each point, over all executions. The default is up to 1,024, and 0 records timing only.
     shots: int | None = None
+    # Whether to sample without the hardware's noise.
     ideal: bool = False
+    # The program is refused unless it can finish in this time.
     deadline_s: float | None = None
+    # The sampler's seed. By default, the user's name and the idempotency key determine it.
     seed: int | None = None
+    # A label.
     name: str | None = None
+    # Whether to rewrite the circuit to use fewer pairs. The default is true unless `partition` is given.
     optimize: bool | None = None
+    # The value of each OpenQASM 3 `input` at each point, such as `{"theta": [0.1, 0.2]}`.
     bindings: dict[str, tuple[float, ...]] | None = None
+    # `twirled` allows approximate counts where exact relaxation is too costly to sample.
     relaxation: Relaxation = "exact"
+    # The bound of each loop on measured bits.
     max_iterations: int | None = None
+    # The circuits of a batch, one for each point, in place of `source` and `bindings`.
     sources: tuple[str, ...] | None = None
 
     @property
@@ -206,51 +218,76 @@ class PointRange(msgspec.Struct, frozen=True):
 
 
 class ProgramStatus(RunOptions, frozen=True, kw_only=True, omit_defaults=False):
-    """The public program object. Times are Unix seconds.
+    """The public program object. Times are Unix seconds. docs/reference/http.md lists the fields."""
 
-    `operations_finished_at` is when the last operation result committed; `finished_at` also includes sampling.
-    `physical_time_s` runs from the start of the first operation to the end of the last, without any commit.
-    A running program `is_suspended` while it has no placement.
-    A program with bindings has `points`, and `point_counts` instead of `counts`; its `shots` are per point.
-    `outputs` has the size of each stored output by name. Large counts are one, which a gateway puts in their field.
-    `estimated_fidelity` is the probability that an execution has no pair error, judged by the acknowledged operations.
-    Once shots are sampled, it omits the remote gates that they skipped.
-    `exhausted_shot_count` counts the sampled shots of all points in which `max_iterations` stopped a loop.
-    The `source_` counts are those of the circuit as written, if it was rewritten.
-    """
-
+    # Derived from the user's name and the idempotency key.
     id: str
+    # The owner's name.
     user: str
+    # The submission's label.
     name: str | None
+    # Every state but `queued` and `running` is final.
     state: ProgramState
+    # Why a program has failed.
     error: str | None
+    # When the program committed.
     submitted_at: float
+    # When its placement committed.
     started_at: float | None
+    # When its last result committed.
     operations_finished_at: float | None
+    # When its final state committed, with the counts.
     finished_at: float | None
+    # The submission's deadline.
     deadline_s: float | None
+    # The executions of all points together.
     executions: int
+    # The operations of all executions, after rewriting.
     operation_count: int
+    # The operations that need pairs.
     remote_operation_count: int
+    # The operations whose results have committed.
     acknowledged_operation_count: int
+    # The remote operations whose results have committed.
     acknowledged_remote_operation_count: int
+    # How often it has resumed from its committed results.
     rollback_count: int
+    # The pairs that were generated for it.
     heralded_pair_count: int
+    # The pairs that its results have used.
     consumed_pair_count: int
+    # Each part's processor.
     processors: tuple[int, ...] | None
+    # The probability that an execution has no pair error, judged by the acknowledged operations. Once shots are
+    # sampled, it omits the remote gates that they skipped.
     estimated_fidelity: float
+    # The shots of each point.
     shots: int
+    # Why the counts are approximate, fewer or absent.
     sampling_note: str | None
+    # The shots of each bitstring, with Qiskit's keys. A program with bindings has `point_counts` instead.
     counts: dict[str, int] | None
+    # `operation_count` of the circuit as written, if it was rewritten.
     source_operation_count: int | None = None
+    # `remote_operation_count` of the circuit as written, if it was rewritten.
     source_remote_operation_count: int | None = None
+    # From the first operation's start to the last one's end, with the hosts' pauses and without commits. Its resolution
+    # is 2 us.
     physical_time_s: float | None = None
+    # Whether it is running but has no placement.
     is_suspended: bool = False
+    # With bindings: it runs `count` points from the index `first`, of the `total` in its batch.
     points: PointRange | None = None
+    # With bindings: each point's counts.
     point_counts: list[dict[str, int]] | None = None
+    # The size of each stored output by name. Large counts are one, which a gateway puts in their field.
     outputs: dict[str, int] | None = None
+    # The version of the testbed that gives its noise and pair lifetime.
     testbed_version: int = 1
+    # The shots of all points in which `max_iterations` stopped a loop. It is null without that field or without counts,
+    # and for Stim.
     exhausted_shot_count: int | None = None
+    # The later version on whose devices it has continued.
     resumed_testbed_version: int | None = None
 
     @property

@@ -11,39 +11,52 @@ from qlease.model.testbed import ProcessorSpec
 
 
 class OperationResult(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
-    """One acknowledged operation. The fields from `pairs` on are set for remote operations only.
+    """One acknowledged operation. It never changes. docs/reference/http.md lists the fields."""
 
-    `clbits` are the bits that it writes, and `condition_clbits` those that it reads.
-    `route` runs from the first qubit's processor to the second's, and `pairs` follows it. `measured_bits` follows it
-    too: the first end's Z-basis bit, the (X-basis, Z-basis) bits of each swap, then the second end's X-basis bit.
-    `corrections` is (Z on the first qubit, X for CX or Z for CZ on the second).
-    `ready_at` is when both ends were ready, and `measured_at` when the later end measured.
-    `executed_at` is when the operation acted on its qubits. `finished_at` includes the corrections, and never precedes
-    that of a predecessor. `frame` has the Paulis that the devices applied from their Pauli frames.
-    `source_operation` is the index in the circuit as written, if that was rewritten.
-    """
-
+    # 0, 1, 2, ... in dependency order.
     sequence: int
+    # The index of its execution.
     execution: int
+    # Its index in the circuit that ran.
     operation: int
+    # The name of the gate or instruction.
     name: str
+    # Its operands.
     qubits: tuple[int, ...]
+    # The bits that it writes.
     clbits: tuple[int, ...]
+    # Where it ran.
     processors: tuple[int, ...]
+    # When it and its predecessors had their corrections.
     finished_at: float
+    # The epoch in which it ran. Each rollback begins another.
     epoch: int
+    # The bits that it reads.
     condition_clbits: tuple[int, ...] | None = None
+    # Remote only: one pair ID for each hop of `route`.
     pairs: tuple[str, ...] | None = None
+    # Remote only: the processors from the first qubit's to the second's.
     route: tuple[int, ...] | None = None
+    # Remote only: an upper bound on the oldest pair's age at the last correction.
     pair_age_ms: float | None = None
+    # Remote only: the time from herald to measurement, summed over all pair halves.
     storage_ms: float | None = None
+    # Remote only: the fidelity of the pair that the gate used.
     fidelity: float | None = None
+    # Remote only: the first end's Z-basis bit, the X-basis and Z-basis bits of each swap, and the second end's X-basis
+    # bit.
     measured_bits: tuple[int, ...] | None = None
+    # Remote only: Z on the first qubit, and X (for CX) or Z (for CZ) on the second.
     corrections: tuple[int, int] | None = None
+    # Remote only: when both ends were ready.
     ready_at: float | None = None
+    # Remote only: when the later end measured.
     measured_at: float | None = None
+    # When it acted on its qubits.
     executed_at: float | None = None
+    # The Paulis that the devices applied from their Pauli frames.
     frame: int = 0
+    # Its index in the circuit as written, if that was rewritten.
     source_operation: int | None = None
 
 
@@ -64,19 +77,25 @@ def resolve_result_columns(columns: Sequence[str] | None) -> tuple[str, ...]:
 
 
 class PairRecord(msgspec.Struct, frozen=True, gc=False):
-    """One heralded pair. Its ID is `program-epoch-execution-operation-attempt-hop-sequence`.
+    """One heralded pair."""
 
-    `finalized_at` is when the line with the final state committed. Every later read lists it.
-    """
-
+    # `program-epoch-execution-operation-attempt-hop-sequence`.
     id: str
+    # The processors at its ends.
     link: tuple[int, int]
+    # When it was generated.
     heralded_at: float
+    # When its lifetime ends.
     expires_at: float
+    # Every state but `live` is final.
     state: Literal["live", "consumed", "expired", "discarded"]
+    # Why it was not consumed.
     reason: str | None
+    # When the line with the final state committed. Every later read lists it.
     finalized_at: float | None
+    # The execution that consumed it.
     execution: int | None
+    # The operation that consumed it.
     operation: int | None
 
 

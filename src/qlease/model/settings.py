@@ -16,18 +16,20 @@ _MIN_TICKS_PER_TIMEOUT: Final = 10
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Cluster-wide settings. `time_scale` stretches every duration here too.
+    """Cluster-wide settings. `time_scale` stretches their durations, except where noted.
 
     Starting a cluster checks the ranges. A stored value outside its range is moved to the nearer bound.
     """
 
-    # Devices
-    # `reserve-after-herald` fills pools of pairs in advance, which can speed up a dependent chain on
-    # slow, idle links. It is off because each operation takes a second coordinator trip and holds its slots meanwhile;
-    # turn it on when a pair takes three round trips or more to generate. See journal/reservation.md.
+    # When a pair is reserved. `reserve-after-herald` fills pools of pairs in advance, which can speed up a dependent
+    # chain on slow, idle links. It is off because each operation takes a second coordinator trip and holds its slots
+    # meanwhile; turn it on when a pair takes three round trips or more to generate. With `greedy`, the control of the
+    # hold-and-wait experiment, a multi-hop operation claims nothing. See journal/reservation.md.
     policy: Literal["reserve-ahead", "reserve-after-herald", "greedy"] = "reserve-ahead"
-    # How a multi-hop operation claims its route. The others exist for comparison: under contention they have less
-    # goodput or waste more pairs. See journal/data-plane.md.
+    # How a multi-hop operation claims its route. All but `window` exist for comparison: under contention they have less
+    # goodput or waste more pairs. `calendar` spaces a link's bookings in time, and `calendar-release` also books again
+    # if a link is behind at the start. `wound-wait` claims one processor after another, and at a conflict aborts a
+    # younger claim or waits. `try-release` backs off instead, for up to 17 attempts. See journal/data-plane.md.
     claim_protocol: Literal["window", "calendar-release", "calendar", "try-release", "wound-wait"] = "window"
     # `sequential` generates one hop after another. It exists for comparison: long routes are slower, and more pairs
     # expire. See journal/swapping.md.
@@ -35,39 +37,43 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # `ledger` sends corrections through a ledger replica's event loop. It gains nothing; it is the control of the
     # queueing-delay experiment. See journal/scale-failures.md.
     feed_forward: Literal["relay", "ledger"] = "relay"
-    # Calendar spacing, as a multiple of the mean generation time.
+    # The spacing of a calendar's bookings, as a multiple of the mean generation time.
     calendar_slack: Positive = 0.9
-    # `wait` has every successor wait for its corrections, and `local` defers them only within a processor. They exist
-    # for comparison: dependent programs take several times longer. See journal/pauli-frames.md.
+    # `frame` defers corrections in a Pauli frame. `wait` has every successor wait for its corrections, and `local`
+    # defers them only within a processor. Those two exist for comparison: dependent programs take several times longer.
+    # See journal/pauli-frames.md.
     corrections: CorrectionMode = "frame"
     # Under `reserve-after-herald`, the declared time that a coordinator takes to commit a reservation.
     latency_margin_ms: Annotated[float, Meta(ge=0)] = 4.0
-    # How far ahead of the real clock a worker computes, which is the stall that costs it nothing. A program's first
-    # operations can wait this long for a busy link. Neither this nor the next is stretched by `time_scale`.
-    # More than 200 ms, times a `time_scale` above 1, counts as that much, because final states wait for it.
+    # How far ahead of the real clock the devices are computed, which is the stall that costs nothing. A program's first
+    # operations can wait this long for a busy link. `time_scale` does not stretch it. More than 200 ms, times a
+    # `time_scale` above 1, counts as that much, because final states wait for it.
     lookahead_ms: Annotated[float, Meta(ge=0, le=1000)] = 40.0
-    # The shortest sleep of a worker. Longer sleeps save wakeups.
+    # The shortest sleep of a worker. Longer sleeps save wakeups. `time_scale` does not stretch it.
     worker_tick_us: Annotated[float, Meta(ge=0)] = 1000.0
     # Workers, relays and a local cluster's leaders ask for SCHED_RR, and the cluster for a larger CPU share. That needs
     # root, or the `rtprio` and `nice` limits. Otherwise they use short time slices and a session for each node.
     real_time_priority: bool = True
-    # With 1, a relay's failure rolls back the programs of its workers, and the relays' frames are halved.
+    # The relays through which each bit travels. With 1, a relay's failure rolls back the programs of its workers, and
+    # the relays' frames are halved.
     relay_copy_count: Annotated[int, Meta(ge=1, le=7)] = 2
 
-    # Ledger
-    # The operations leased beyond a program's committed count on a busy shard. See `protocol.pacing` for other shards.
+    # The operations leased beyond a program's committed count on a busy shard. An idle shard leases several times more.
     lease_window: Annotated[int, Meta(ge=1)] = 2048
-    # Below their bounds, these three would fire between two renewals or heartbeats, so that no program could finish.
+    # How long a worker's leases last after the shard's last commit. A lower bound would end them between renewals.
     lease_duration_ms: Annotated[float, Meta(ge=1000, le=3_600_000)] = 1500.0
+    # The silence of a worker after which its programs roll back. A lower bound would fire between heartbeats.
     worker_timeout_ms: Annotated[float, Meta(ge=300, le=3_600_000)] = 450.0
+    # The silence of a leader after which its followers elect another. Above about 400, a failover breaks P5's limit.
     election_timeout_ms: Annotated[float, Meta(ge=50, le=3_600_000)] = 150.0
     # How long a deployment's host is dead before its replicas move to a spare host. With 0 they never do.
     repair_after_s: Annotated[float, Meta(ge=0)] = 300.0
 
-    # Admission
     # `load-aware`, `shortest-path`, or "module:Class" naming a subclass of `scheduler.policy.PlacementPolicy`.
     placement: str = "load-aware"
+    # The programs that may run at once. Slow hosts lower the effective limit.
     max_running_programs: Annotated[int, Meta(ge=1)] = 400
+    # The accepted programs that may wait for a placement.
     max_queued_programs: Annotated[int, Meta(ge=0)] = 200
     # The share of late corrections above which fewer programs run, if workers lag as well.
     max_late_share: Annotated[float, Meta(gt=0, le=1)] = 0.001
@@ -75,6 +81,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_backlog_s: Positive = 30.0
     # How long a program waits for a pinned processor or a cut link before it fails.
     unavailable_timeout_s: Positive = 60.0
+    # A program is refused if its results would leave less free space than this on any replica.
     min_free_disk_mib: Annotated[int, Meta(ge=0)] = 512
 
     # Workers record what their devices did in their data directories, so that the audit can catch a herald or a use

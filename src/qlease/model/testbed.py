@@ -83,30 +83,57 @@ class TestbedSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     __test__ = False
 
+    # The processors, which are numbered from 0.
     processor_count: Annotated[int, Meta(ge=1, le=4096)] = 96
+    # Undirected pairs of processors, which need not connect them all. If a file has only `processor_count`, they are
+    # the most nearly square grid with wrapping rows.
     links: tuple[tuple[Index, Index], ...] = build_grid_links(8, 12)
+    # The pair halves that a processor can store.
     communication_qubits: Count = 8
+    # The qubits that a processor has for programs. An override of 0 makes it a repeater.
     data_qubits: Count = 256
+    # From a pair's herald to its expiry.
     pair_lifetime_ms: PositiveDuration = 40
+    # The lowest and highest round trip to a coordinator. The processors' values are evenly spread between them, and
+    # shuffled by `seed`. An override is one number.
     coordinator_round_trip_ms: tuple[Duration, Duration] = (5, 25)
+    # The one-way delay of a link.
     link_delay_us: Duration = 250
+    # The duration of one attempt to generate a pair.
     attempt_period_us: PositiveDuration = 100
+    # The probability that an attempt heralds a pair.
     success_probability: SuccessProbability = 0.05
+    # The probability that a heralded pair is lost before its use.
     memory_loss_probability: LossProbability = 0.001
+    # The probability that an entanglement swap succeeds.
     swap_success_probability: SuccessProbability = 1.0
+    # A pair's fidelity at its herald.
     initial_fidelity: Fidelity = 0.99
+    # The time constant of the decay of a stored pair half.
     memory_coherence_ms: PositiveDuration = 800
+    # The duration of a local gate.
     gate_duration_us: Duration = 10
+    # The duration of a measurement.
     measurement_duration_us: Duration = 100
+    # Multiplies every duration, for slow machines. Below 1 it does not shorten the timeouts on hosts.
     time_scale: Annotated[float, Meta(gt=0, le=10_000)] = 1.0
+    # Shuffles the processors' round trips.
     seed: int = 1
+    # Tables with the key `link`, a pair of processors, and that link's own values.
     link_overrides: tuple[LinkOverride, ...] = ()
+    # Tables with the key `processor`, an index, and that processor's own values.
     processor_overrides: tuple[ProcessorOverride, ...] = ()
+    # The relaxation time of a data qubit.
     t1_ms: PositiveDuration | None = None
+    # The coherence time of a data qubit. It is at most, and by default, twice `t1_ms`.
     t2_ms: PositiveDuration | None = None
+    # The average infidelity of a one-qubit gate, besides relaxation.
     one_qubit_gate_error: OneQubitError = 0.0
+    # The average infidelity of a two-qubit gate, besides relaxation.
     two_qubit_gate_error: TwoQubitError = 0.0
+    # The probability that a measured bit is flipped.
     readout_error: OneQubitError = 0.0
+    # The unit `dt` of a `delay`.
     dt_ns: PositiveDuration = 1.0
 
 

@@ -1,4 +1,4 @@
-"""The `service` workload, which is generated while it runs. docs/benchmarks.md defines it, and a test freezes it."""
+"""The `service` workload, generated while it runs. docs/reference/benchmarks.md defines it, and a test freezes it."""
 
 import dataclasses
 import itertools

@@ -34,6 +34,7 @@ _COUNTS_OUTPUT = "point_counts"
 
 
 async def submit_batch(call: Call) -> web.StreamResponse:
+    """Take a submission with `bindings` or `sources`, and return 201 and the batch."""
     members = await call.gateway.batch_submitter.submit_batch(await call.read_submission())
     with call.report_acceptance(f"batch {members.ids[0]}"):
         return await _send_batch(call, members, 201)
@@ -57,6 +58,7 @@ async def get_batch(call: Call) -> web.StreamResponse:
 
 
 async def cancel_batch(call: Call) -> web.StreamResponse:
+    """Cancel every program of the batch, and return it."""
     await call.verify_identity()
     members = await _find_members(call)
 
@@ -80,6 +82,7 @@ async def cancel_batch(call: Call) -> web.StreamResponse:
 
 
 async def delete_batch(call: Call) -> web.Response:
+    """Delete every program of a finished batch."""
     await call.verify_identity()
     members = await _find_members(call)
     await _fetch_members(call, members, members.list_uncreated_ids())

@@ -56,6 +56,7 @@ class RetentionRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 async def get_cluster(call: Call) -> web.Response:
+    """Return goodput, load, shards, devices, refusals and `urls`, and with `replicas` every coordinator process."""
     health = call.gateway.health
     if decode_query(call.request.query, ClusterQuery).replicas:
         fetches = (
@@ -83,6 +84,7 @@ async def get_cluster(call: Call) -> web.Response:
 
 
 async def get_configuration(call: Call) -> web.Response:
+    """Return the release's `version`, the `testbed` and the `settings`."""
     testbed = await _fetch_testbed(call, decode_query(call.request.query, ConfigurationQuery).testbed_version)
     settings = call.gateway.backend.layout.settings
     return build_json_response({"version": _read_version(), "testbed": testbed, "settings": settings})
@@ -102,6 +104,7 @@ def _read_version() -> str:
 
 
 async def get_metrics(call: Call) -> web.Response:
+    """Return Prometheus metrics. Only `qlease_gateway_*` and `process_*` differ between gateways."""
     health = call.gateway.health
     status, replicas, services, steps = await asyncio.gather(
         _find_value(health.cluster_status),
@@ -115,6 +118,7 @@ async def get_metrics(call: Call) -> web.Response:
 
 
 async def get_steps(call: Call) -> web.Response:
+    """Return each role's longest event loop step. Needs an admin."""
     call.require_admin()
     window_s = decode_query(call.request.query, StepsQuery).window_s
     return build_json_response(await call.gateway.steps.fetch_steps(window_s))
@@ -128,6 +132,7 @@ async def _find_value(fetch: SharedFetch[T]) -> T | None:
 
 
 async def set_drained(call: Call) -> web.Response:
+    """Take a processor or a link out of service, or return it. Needs an admin."""
     call.require_admin()
     body = await call.read_json(DrainRequest)
     if (body.processor is None) == (body.link is None):
@@ -140,6 +145,10 @@ async def set_drained(call: Call) -> web.Response:
 
 
 async def set_retention(call: Call) -> web.Response:
+    """Set how long after its submission a finished program is deleted, or null for never. Needs an admin.
+
+    The response is 503 until every shard has the period.
+    """
     call.require_admin()
     body = await call.read_json(RetentionRequest)
     backend, request_id = call.gateway.backend, derive_request_id(call.request, choose_secret_key(call.request), body)
@@ -158,6 +167,7 @@ async def set_retention(call: Call) -> web.Response:
 
 
 async def get_retention(call: Call) -> web.Response:
+    """Return `retention_s`, the shortest period that a shard may apply, and `requested_retention_s`, the last set."""
     retention = await call.gateway.backend.call_catalog(GetRetention(), Retention)
     return build_json_response({"retention_s": retention.shortest_s, "requested_retention_s": retention.period_s})
 

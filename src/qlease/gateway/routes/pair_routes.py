@@ -10,6 +10,7 @@ from qlease.protocol.ledger_api import ReadPairs
 
 
 async def get_pair(call: Call) -> web.StreamResponse:
+    """Return the state of a reserved pair ID, even if its herald was never reported."""
     program_id, pair_id, start = call.get_program_id(), call.request.match_info["pair_id"], 0
     while True:
         request = ReadPairs(program_id, call.owner_filter, start)

@@ -32,12 +32,17 @@ class ListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 async def submit_program(call: Call) -> web.StreamResponse:
+    """Take a submission, and return 201 and the program once a majority has stored it."""
     status = await call.gateway.submitter.submit_program(await call.read_submission())
     with call.report_acceptance(f"program {status.id}"):
         return await send_program(call, status, 201)
 
 
 async def estimate_program(call: Call) -> web.Response:
+    """Take a submission, and return its placement, executions, pairs, wait, duration and fidelity at this load.
+
+    `as_written` repeats them without rewriting.
+    """
     body = await call.read_submission_body()
     estimate = await call.gateway.estimator.estimate_program(call.user, body)
     await call.revalidate()
@@ -67,6 +72,11 @@ async def fetch_program(call: Call, wait_ms: int = 0) -> ProgramStatus:
 
 
 async def list_programs(call: Call) -> web.Response:
+    """Return `programs` without counts, newest first. `before` takes the last `submitted_at` of the previous page.
+
+    While a shard is down, return 503, or with `partial` the other shards' programs and its index in `missing_shards`.
+    A page exceeds `limit` only to include programs from before 0.6.0 that have the same time.
+    """
     query = decode_query(call.request.query, ListQuery)
     request = ListPrograms(call.owner_filter, query.limit, query.before, query.unfinished)
     encoded, listing = await call.gateway.program_index.find_programs(request), Listing([], [])
@@ -82,6 +92,7 @@ async def list_programs(call: Call) -> web.Response:
 
 
 async def cancel_program(call: Call) -> web.StreamResponse:
+    """Cancel the program and return it. Acknowledged results stay."""
     await call.verify_identity()
     request = CancelProgram(call.get_program_id(), call.owner_filter, call.identity.caller)
     with convert_refusal("the program may be cancelled: "):
@@ -90,6 +101,7 @@ async def cancel_program(call: Call) -> web.StreamResponse:
 
 
 async def delete_program(call: Call) -> web.Response:
+    """Delete a finished program and return 204. After an attempt with an unknown outcome, 404 also means success."""
     await call.verify_identity()
     request = DeleteProgram(call.get_program_id(), call.owner_filter, call.identity.caller)
     await call.gateway.backend.delete_program(request)

@@ -39,10 +39,15 @@ class PublicRoutes:
         ]
 
     async def get_liveness(self, request: web.Request) -> web.Response:
+        """Return 200 while the gateway runs."""
         return build_json_response({"status": "ok", "gateway": self._gateway.options.node_name})
 
     async def get_readiness(self, request: web.Request) -> web.Response:
-        """Every gateway sees a shard's outage or a low disk, so failing for one would stop reads and deletions too."""
+        """Return 200 if the gateway has its compilers, and a leader in the catalog and in one shard.
+
+        `status` is `degraded` if `outages` or `low_disk` is not empty. Every gateway sees those, so failing for them
+        would stop reads and deletions too.
+        """
         gateway = self._gateway
         if not gateway.has_compilers:
             raise UnavailableError("the compiler processes are starting")
@@ -55,7 +60,7 @@ class PublicRoutes:
         return build_json_response({"status": status, "gateway": gateway.options.node_name, **problems})
 
     async def get_node_health(self, request: web.Request) -> web.Response:
-        """A token cannot be checked without the catalog, and this must describe the catalog's outage too."""
+        """Return each process's state. No token is needed, because none can be checked during the catalog's outage."""
         return web.Response(body=await self._node_health.get_value(), content_type="application/json")
 
     async def _encode_node_health(self) -> bytes:
@@ -74,6 +79,7 @@ class PublicRoutes:
         return {"outages": outages, "low_disk": await self._gateway.health.describe_low_disks()}
 
     async def get_static_file(self, request: web.Request) -> web.Response:
+        """Return a file of the dashboard."""
         name = request.match_info.get("name", "index.html")
         if name not in self._files:
             raise NotFoundError(f"static file {name!r} does not exist")

@@ -28,6 +28,7 @@ class ArchiveRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 async def list_storage(call: Call) -> web.Response:
+    """Return `stored_bytes`, `reserved_bytes` and `max_stored_mib` of the caller, or for an admin of all `users`."""
     users = [call.user] if call.owner_filter else await call.gateway.backend.call_catalog(ListUsers(), list[User])
     usages = await call.gateway.submitter.storage_quotas.fetch_usages(call.owner_filter)
     rows = []
@@ -38,6 +39,7 @@ async def list_storage(call: Call) -> web.Response:
 
 
 async def get_archive(call: Call) -> web.Response:
+    """Return `url`, `after_s`, `program_count`, `tombstone_count`, `byte_count` and `errors`. Needs an admin."""
     call.require_admin()
     backend = call.gateway.backend
 
@@ -61,6 +63,7 @@ async def get_archive(call: Call) -> web.Response:
 
 
 async def set_archive(call: Call) -> web.Response:
+    """Set where finished programs move, or null for nowhere, and how long after their submission. Needs an admin."""
     call.require_admin()
     body, backend = await call.read_json(ArchiveRequest), call.gateway.backend
     if (url := body.url) is not None:

@@ -61,6 +61,7 @@ class PairsQuery(StreamQuery, frozen=True):
 
 
 async def stream_results(call: Call) -> web.StreamResponse:
+    """Stream the result lines from sequence `start` to before `end`. With `follow`, continue until the program ends."""
     query = decode_query(call.request.query, ResultsQuery)
     query.check_format("columns", "arrow")
     query.check_format("compression", "arrow")
@@ -74,6 +75,7 @@ async def stream_results(call: Call) -> web.StreamResponse:
 
 
 async def stream_pairs(call: Call) -> web.StreamResponse:
+    """Stream the pair lines, and with `revocations` a line for the end of each epoch."""
     query = decode_query(call.request.query, PairsQuery)
     query.check_format("revocations", "ndjson")
     query.check_format("compression", "arrow")
@@ -82,6 +84,7 @@ async def stream_pairs(call: Call) -> web.StreamResponse:
 
 
 async def stream_output(call: Call) -> web.StreamResponse:
+    """Return one of the program's `outputs`."""
     name, status = call.request.match_info["name"], await fetch_program(call)
     if status.outputs is None or name not in status.outputs:
         raise NotFoundError(f"program {status.id} has no output named {name[:64]!r}")

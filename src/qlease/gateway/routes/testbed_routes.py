@@ -26,10 +26,12 @@ UPDATE_DESCRIPTION = "testbed update"
 
 
 async def get_testbed(call: Call) -> web.Response:
+    """Return the present testbed."""
     return build_json_response(call.gateway.backend.layout.public_testbed)
 
 
 async def get_testbed_version(call: Call) -> web.Response:
+    """Return `version` and `testbed` for a version number, or for `latest`."""
     name = call.request.match_info["version"]
     if not re.fullmatch("latest|[0-9]{1,9}", name):
         raise NotFoundError(f"testbed version {name[:64]!r} does not exist; a version is a number or `latest`")
@@ -39,7 +41,10 @@ async def get_testbed_version(call: Call) -> web.Response:
 
 
 async def update_testbed(call: Call) -> web.Response:
-    """Answer once every gateway compiles for the new version. The present testbed adds none, so a retry is safe."""
+    """Take the keys of a testbed file as the next version, and return its `version`. Needs an admin.
+
+    The response waits until every gateway compiles for it. The present testbed adds no version, so a retry is safe.
+    """
     call.require_admin()
     validate_testbed(spec := decode_body(await call.read_body(MAX_TESTBED_BYTES), TestbedSpec))
     backend, deadline = call.gateway.backend, time.monotonic() + call.gateway.limits.backend_timeout_s / 2

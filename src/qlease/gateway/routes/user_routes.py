@@ -41,15 +41,18 @@ class UserChanges(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 async def get_current_user(call: Call) -> web.Response:
+    """Return the caller's user."""
     return build_json_response(call.user)
 
 
 async def list_users(call: Call) -> web.Response:
+    """Return every user. Needs an admin."""
     call.require_admin()
     return build_json_response({"users": await call.gateway.backend.call_catalog(ListUsers(), list[User])})
 
 
 async def create_user(call: Call) -> web.Response:
+    """Create a user, and return it with its `token`. Needs an admin."""
     call.require_admin()
     fields = msgspec.structs.asdict(await call.read_json(NewUser))
     _validate_name(fields["name"])
@@ -64,6 +67,7 @@ async def create_user(call: Call) -> web.Response:
 
 
 async def update_user(call: Call) -> web.Response:
+    """Change a user's role, fair share or quotas. Needs an admin."""
     name = call.request.match_info["name"]
     # The catalog decides a keyed change of the caller, because its first attempt may have taken the role.
     if name != call.user.name or call.get_idempotency_key() is None:
@@ -82,6 +86,7 @@ async def update_user(call: Call) -> web.Response:
 
 
 async def rotate_token(call: Call) -> web.Response:
+    """Replace the caller's token, or as an admin anyone's. The response is 503 until every shard enforces it."""
     name = call.request.match_info["name"]
     with _use_secret_key(call) as key:
         if name == call.user.name:
@@ -93,6 +98,7 @@ async def rotate_token(call: Call) -> web.Response:
 
 
 async def revoke_token(call: Call) -> web.Response:
+    """Revoke the caller's token, or as an admin anyone's. The response is 503 until every shard enforces it."""
     with _use_secret_key(call) as key:
         await _set_token(call, key, None)
     return web.Response(status=204)
