@@ -28,7 +28,7 @@ class Endpoint:
             pacing=Pacing(Testbed(TestbedSpec(1, ())), Settings()),
             relay=SimpleNamespace(latency=RoundTripEstimator()),
         )
-        self.channel = Channel(self, host, incarnation, "peer", self.delivered.append, self.count_reset)
+        self.channel = Channel(self, host, incarnation, "peer", False, self.delivered.append, self.count_reset)
 
     def convert_time(self, true_ns):
         return self.offset_ns + round(self.rate * true_ns)

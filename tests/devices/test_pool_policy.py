@@ -76,7 +76,8 @@ def test_slots_are_free_after_the_last_program():
         submit_mirror_program(cluster, partition, gate_count=10)
     run_and_audit(cluster)
     statuses = [cluster.simulator.get_node(name).get_status() for name in cluster.layout.list_workers()]
-    assert [count for status in statuses for count in status.occupied_slots.values()] == [0] * 4
+    assert any(status.link_herald_counts for status in statuses)
+    assert [status.occupied_slots for status in statuses] == [{}] * len(statuses)
 
 
 def test_pool_hides_the_generation_time_of_slow_links():

@@ -1,4 +1,4 @@
-"""Reliable, ordered delivery of messages between the controller and an executor, with a bound on their clock offset."""
+"""Reliable, ordered delivery of messages between a worker and its parent, with a bound on their clock offset."""
 
 from collections import deque
 from collections.abc import Callable
@@ -21,7 +21,8 @@ class Channel:
     """One end of the channel to the worker `peer`. Senders append to `outbox`.
 
     When the peer restarts, messages in flight are lost. That and the first contact call `handle_reset`.
-    Frames have arrived in both directions since `contact_ns`.
+    Frames have arrived in both directions since `contact_ns`. A channel that `joins_controllers` passes no stalls on,
+    so that those of one host lengthen only its own region's lookahead.
     """
 
     def __init__(
@@ -30,6 +31,7 @@ class Channel:
         host: DeviceHost,
         incarnation: int,
         peer: str,
+        joins_controllers: bool,
         handle_message: Callable[[ChannelMessage], None],
         handle_reset: Callable[[], None],
     ) -> None:
@@ -38,6 +40,7 @@ class Channel:
         self._timeline = timeline = host.timeline
         self._incarnation = incarnation
         self._peer = peer
+        self.joins_controllers = joins_controllers
         self._handle_message = handle_message
         self._handle_reset = handle_reset
         self.outbox: list[ChannelMessage] = []
@@ -45,7 +48,7 @@ class Channel:
         self._sent_ns = timeline.now_ns - KEEPALIVE_INTERVAL_NS
         self.sent_frame_count = 0
         self.latency = RoundTripEstimator()
-        self._peer_incarnation = self.peer_relay_round_trip_ns = 0
+        self._peer_incarnation = self.peer_relay_round_trip_ns = self.peer_lookahead_ns = 0
         self._reset_sequences()
 
     def _reset_sequences(self) -> None:
@@ -93,8 +96,9 @@ class Channel:
             self._peer_offset_ns = frame.sent_ns - now_ns
         self.heard_ns = now_ns
         self.contact_ns = max(self.contact_ns, now_ns - frame.silence_ns)
-        self.peer_relay_round_trip_ns = frame.relay_round_trip_ns
-        self._host.pacing.record_stall(max(now_ns + self._peer_offset_ns - frame.sent_ns, frame.stall_ns))
+        self.peer_relay_round_trip_ns, self.peer_lookahead_ns = frame.relay_round_trip_ns, frame.lookahead_ns
+        if not self.joins_controllers:
+            self._host.pacing.record_stall(max(now_ns + self._peer_offset_ns - frame.sent_ns, frame.stall_ns))
         if now_ns >= self._next_sample_ns:
             self._next_sample_ns = now_ns + LATENCY_SAMPLE_INTERVAL_NS
             # The echo lags by a round trip, and by the drift that the peer allowed for since our last frame.
@@ -146,6 +150,7 @@ class Channel:
                 self._host.pacing.stall_ns,
                 self._host.relay.latency.round_trip_ns,
                 now_ns - self.heard_ns,
+                self._host.pacing.lookahead_ns,
             )
         )
 

@@ -4,9 +4,10 @@ import msgspec
 
 
 class RunReady(msgspec.Struct, array_like=True, gc=False, tag=0):
-    """To the controller: this executor has started `run`."""
+    """To a worker's parent: it can take the steps of `run` from network time `time_ns` on."""
 
     run: int
+    time_ns: int = 0
 
 
 class SchedulePart(msgspec.Struct, array_like=True, gc=False, tag=1):
@@ -22,14 +23,32 @@ class SchedulePart(msgspec.Struct, array_like=True, gc=False, tag=1):
     locals: bytes
 
 
-ChannelMessage = RunReady | SchedulePart
+class BackbonePart(SchedulePart, tag=2):
+    """To a region: the rows of its executors, and its `SLOT_ROW` and `PERIOD_ROW` records, each compressed or empty.
+
+    The backbone has `runs` there, and has announced every period that starts before network time `announced_ns`.
+    """
+
+    slots: bytes
+    periods: bytes
+    announced_ns: int
+    runs: list[int]
+
+
+class LinkShares(msgspec.Struct, array_like=True, gc=False, tag=3):
+    """To the backbone: the fraction of time for which it may use each link that the region's own runs also need."""
+
+    shares: dict[int, float]
+
+
+ChannelMessage = RunReady | SchedulePart | BackbonePart | LinkShares
 
 
 class Frame(msgspec.Struct, array_like=True, gc=False):
     """Messages from one worker to another. A `sequence` of 0 carries none.
 
-    `echo_ns` is a lower bound on the receiver's clock at `sent_ns`, which is on the sender's clock. `stall_ns` and
-    `relay_round_trip_ns` are the sender's. It has not heard the receiver for `silence_ns`.
+    `echo_ns` is a lower bound on the receiver's clock at `sent_ns`, which is on the sender's clock. `stall_ns`,
+    `relay_round_trip_ns` and `lookahead_ns` are the sender's. It has not heard the receiver for `silence_ns`.
     """
 
     incarnation: int
@@ -43,6 +62,7 @@ class Frame(msgspec.Struct, array_like=True, gc=False):
     stall_ns: int = 0
     relay_round_trip_ns: int = 0
     silence_ns: int = 0
+    lookahead_ns: int = 0
 
 
 class RelayBatch(msgspec.Struct, array_like=True, gc=False):

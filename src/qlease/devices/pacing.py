@@ -23,6 +23,9 @@ LOADED_MEMORY_FACTOR: Final = 15
 # The controller computes the schedule in this many pieces per buffer, which is the lookahead less the lead.
 TICKS_PER_BUFFER: Final = 7
 MIN_BUFFER_NS: Final = 10 * MILLISECOND
+# The backbone's buffer, and its ticks in that. Each tick costs a frame for each region.
+BACKBONE_BUFFER_NS: Final = 75 * MILLISECOND
+TICKS_PER_BACKBONE_BUFFER: Final = 3
 # An executor and a relay may hold a message for these shares of the time until it is due. A bit that an operation
 # waits for passes each of them twice.
 EXECUTOR_HOLD_SHARE: Final = 1 / 6
@@ -64,3 +67,10 @@ class Pacing:
         self.lookahead_ns = min(needed_ns, self.max_lookahead_ns)
         self.pause_lead_ns = max(self.lead_ns, min(loaded_ns, self.lookahead_ns) // 2)
         self.tick_ns = (self.lookahead_ns - self.lead_ns) // TICKS_PER_BUFFER
+
+    def precede_regions(self, lead_ns: int) -> None:
+        """After `update_durations` on the backbone: announce each period `lead_ns` ahead, before a region needs it."""
+        buffer_ns = min(BACKBONE_BUFFER_NS, self.max_lookahead_ns // 4)
+        self.lead_ns = self.pause_lead_ns = min(max(self.pause_lead_ns, lead_ns), self.max_lookahead_ns - buffer_ns)
+        self.lookahead_ns = max(self.lookahead_ns, self.lead_ns + buffer_ns)
+        self.tick_ns = buffer_ns // TICKS_PER_BACKBONE_BUFFER

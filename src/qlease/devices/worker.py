@@ -1,6 +1,6 @@
 """The node of a worker. It holds leases, keeps time and reports for its controller, its executor, or both.
 
-The controller has a channel to each executor, and executors have no other.
+A worker has a channel to its parent in `Layout.parent_workers`, to each of its children, and to no other.
 """
 
 import logging
@@ -13,9 +13,12 @@ from qlease.devices.channel import Channel
 from qlease.devices.clock import NetworkClock
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel.compilation import compile_kernels
+from qlease.devices.kernel.scheduler import Scheduler
 from qlease.devices.kernel.tables import NEVER_NS
-from qlease.devices.messages import ChannelMessage, Frame, RunReady, SchedulePart
+from qlease.devices.messages import BackbonePart, ChannelMessage, Frame, LinkShares, RunReady, SchedulePart
+from qlease.devices.region.borrowing import BackboneController
 from qlease.devices.region.control import Controller
+from qlease.devices.region.lending import RegionalController
 from qlease.devices.region.processing import StepProcessor
 from qlease.devices.relay_client import RelayClient
 from qlease.devices.shard_session import ShardSession
@@ -89,8 +92,9 @@ class Worker:
         )
         processors = [index for index, worker in enumerate(layout.processor_workers) if worker == self._index]
         self._processor = StepProcessor(host, self._index) if processors else None
-        self._controller = Controller(host, self._send_message) if self._index == layout.controller else None
-        peers = set(layout.processor_workers) if self._controller else {layout.controller} if processors else set()
+        self._controller = self._build_controller()
+        self._parent = layout.parent_workers.get(self._index, self._index)
+        peers = {self._parent, *(worker for worker, parent in layout.parent_workers.items() if parent == self._index)}
         self._channels = {peer: self._build_channel(peer) for peer in sorted(peers - {self._index})}
         # One batch serves all devices here, so it takes the longest of their declared coordinator delays.
         specs = testbed.processors if self._controller else [testbed.processors[index] for index in processors]
@@ -199,9 +203,17 @@ class Worker:
             for shard, session in self._host.sessions.items()
         )
 
+    def _build_controller(self) -> Controller[Scheduler] | None:
+        layout, arguments = self._layout, (self._host, self._index, self._send_message)
+        if self._index != layout.controller:
+            return RegionalController(*arguments) if self._index in layout.regional_controllers else None
+        return BackboneController(*arguments) if layout.regional_controllers else Controller(*arguments, Scheduler)
+
     def _build_channel(self, peer: int) -> Channel:
         handlers = (partial(self._handle_channel_message, peer), partial(self._handle_peer_start, peer))
-        return Channel(self._environment, self._host, self._incarnation, get_worker_name(peer), *handlers)
+        joins_controllers = {peer, self._index} <= {self._layout.controller, *self._layout.regional_controllers}
+        name = get_worker_name(peer)
+        return Channel(self._environment, self._host, self._incarnation, name, joins_controllers, *handlers)
 
     def _send_message(self, worker: int, message: ChannelMessage) -> None:
         if worker == self._index:
@@ -210,18 +222,24 @@ class Worker:
             self._channels[worker].outbox.append(message)
 
     def _handle_channel_message(self, sender: int, message: ChannelMessage) -> None:
-        if isinstance(message, SchedulePart):
+        if isinstance(message, BackbonePart):
+            assert isinstance(self._controller, RegionalController)
+            self._controller.add_backbone_part(message)
+        elif isinstance(message, LinkShares):
+            assert isinstance(self._controller, BackboneController)
+            self._controller.set_link_shares(sender, message)
+        elif isinstance(message, SchedulePart):
             assert self._processor
             self._processor.add_schedule(message)
         elif message.run not in self._host.runs:
             self._host.defer(message.run, partial(self._handle_channel_message, sender, message))
         elif self._controller:
-            self._controller.record_ready(message.run, sender)
+            self._controller.record_ready(sender, message)
 
     def _handle_peer_start(self, peer: int) -> None:
         """A shard can start a run with a new controller before this worker hears from that."""
         if self._controller:
-            self._controller.fault_runs(peer)
+            self._controller.handle_restart(peer)
         else:
             for number in self._host.runs:
                 self._send_message(peer, RunReady(number))
@@ -308,7 +326,7 @@ class Worker:
         if self._processor:
             self._processor.start_run(run, plan)
             self._relay.open_paths({self._layout.processor_workers[index] for index in plan.placement.processors})
-            self._send_message(self._layout.controller, RunReady(run.number))
+            self._send_message(self._parent, RunReady(run.number))
         for action in host.deferred.pop(plan.run, ()):
             action()
 
@@ -337,6 +355,8 @@ class Worker:
             self._busy_ns, self._window_start_ns = 0, now_ns
         if self._processor:
             self._processor.check_timeouts()
+        if self._controller:
+            self._controller.run_timers()
         for channel in self._channels.values():
             channel.run_timers()
         self._host.copier.resend_copies(self._host.sessions)
@@ -350,12 +370,18 @@ class Worker:
         """Follow the stalls, the slowest path and the load, and sample how long the controller has paused."""
         pacing, heard_limit_ns, now_ns = self._host.pacing, self._compute_heard_limit_ns(), self._timeline.now_ns
         pacing.record_stall(timer_delay_ns)
-        channels = [channel for channel in self._channels.values() if channel.contact_ns > heard_limit_ns]
+        reachable = [channel for channel in self._channels.values() if channel.contact_ns > heard_limit_ns]
+        channels = [channel for channel in reachable if not channel.joins_controllers]
         relays_ns = [channel.peer_relay_round_trip_ns for channel in channels]
         relays_ns.append(self._relay.latency.round_trip_ns if self._processor else 0)
         path_ns = compute_path_ns(max((item.latency.round_trip_ns for item in channels), default=0), max(relays_ns))
         herald_count, pause_ns = self._controller.take_load() if self._controller else (0, 0)
         pacing.update_durations(path_ns, herald_count, max(now_ns - self._paced_ns, 1))
+        if isinstance(self._controller, BackboneController):
+            leads_ns = (
+                item.peer_lookahead_ns + item.latency.round_trip_ns for item in reachable if item.joins_controllers
+            )
+            pacing.precede_regions(max(leads_ns, default=0))
         self._lag_ns += (min(pause_ns, MAX_LAG_SAMPLE_NS) - self._lag_ns) // 8
         self._paced_ns = now_ns
 

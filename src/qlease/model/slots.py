@@ -2,6 +2,8 @@
 
 import math
 
+from msgspec.structs import replace
+
 from qlease.model.testbed import Testbed
 
 # One credit for the next pair, and one that covers the time until a used credit is replaced.
@@ -46,3 +48,21 @@ def compute_backlog_limit(testbed: Testbed, link: int) -> int:
 def compute_booking_limit(testbed: Testbed, link: int) -> int:
     """One booking is on its way to the link while the others use its credits."""
     return min(compute_backlog_limit(testbed, link) - 1, compute_credit_limit(testbed, link) + 1)
+
+
+def count_backbone_slots(slot_count: int) -> int:
+    """Return the slots that a processor with `slot_count` lends to the runs that span regions, while it has any."""
+    return slot_count // 2
+
+
+def build_backbone_testbed(testbed: Testbed) -> Testbed:
+    """Return `testbed` with the slots that a run has if it spans regions."""
+    spec = testbed.spec
+    overrides = tuple(
+        replace(
+            item, communication_qubits=item.communication_qubits and count_backbone_slots(item.communication_qubits)
+        )
+        for item in spec.processor_overrides
+    )
+    slot_count = count_backbone_slots(spec.communication_qubits)
+    return Testbed(replace(spec, communication_qubits=slot_count, processor_overrides=overrides))

@@ -220,9 +220,9 @@ def _release_halves(tables: Tables, index: int, position: int, time_ns: int) -> 
         if counters.is_tracing and hop.state >= BORN:
             slot = tables.slots[counters.slot_count]
             counters.slot_count += 1
-            slot.processor, slot.start_ns = stop.processor, hop.start_ns
+            slot.processor, slot.start_ns = stop.processor, hop.start_ns + hop.pause_ns
             herald_ns = hop.birth_ns + tables.links[hop.link].delay_ns
-            slot.end_ns = max(time_ns, herald_ns) if hop.state == HERALDED else herald_ns
+            slot.end_ns = (max(time_ns, herald_ns) if hop.state == HERALDED else herald_ns) + counters.pause_ns
     if half_count or stop.is_claimed:
         event = tables.nodes[schedule_event(tables, time_ns, RELEASE_SLOTS, stop.processor, half_count)]
         event.value, event.execution = stop.is_claimed, stop.is_active

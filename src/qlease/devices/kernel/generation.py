@@ -9,6 +9,7 @@ from typing import Final
 
 from qlease.devices.kernel.heap import delete_obsolete_roots, merge_heaps, remove_root, schedule_event
 from qlease.devices.kernel.jit import jit
+from qlease.devices.kernel.loans import announce_period, charge_generation, compute_rested_ns, skip_lent_attempt
 from qlease.devices.kernel.tables import BIRTH, BORN, HERALD, NEVER_NS, ORDERED, Record, Tables
 from qlease.protocol.report_codec import RowKind
 from qlease.protocol.reports import POOL_SEQUENCE_COUNT, SEQUENCE_COUNT, SPARE_KEY
@@ -76,6 +77,11 @@ def finish_generation(tables: Tables, index: int, version: int) -> None:
     if version != generator.version:
         return
     generator.birth_ns = tables.counters[0].now_ns
+    if tables.counters[0].is_backbone:
+        charge_generation(tables, index)
+    elif skip_lent_attempt(tables, index):
+        _start_generation(tables, index)
+        return
     latest_ns = generator.birth_ns - generator.period_ns
     link.booked_requests, request = _find_request(tables, link.booked_requests, latest_ns)
     if request == 0:
@@ -113,9 +119,13 @@ def _herald_pair(tables: Tables, index: int, attempt_index: int, position: int) 
 @jit
 def _return_credit(tables: Tables, index: int, time_ns: int) -> None:
     """Give back the latest credit. A generation without a credit ends."""
-    generator = tables.generators[index]
+    generator, counters = tables.generators[index], tables.counters[0]
     generator.credit_count -= 1
     generator.version += generator.credit_count == 0
+    if counters.is_backbone and generator.credit_count == 0 and generator.end_ns > counters.now_ns:
+        charge_generation(tables, index)
+        generator.end_ns = counters.now_ns
+        announce_period(tables, index, counters.now_ns, counters.now_ns)
     _send_herald(tables, index, time_ns, 0, _NO_PAIR, 0)
 
 
@@ -142,7 +152,10 @@ def _find_request(tables: Tables, heap: int, latest_ns: int) -> tuple[int, int]:
 def _start_generation(tables: Tables, index: int) -> None:
     generator = tables.generators[index]
     arrival_ns = tables.credits[index, generator.first_credit % tables.credits.shape[1]]
-    generator.start_ns = max(arrival_ns, generator.birth_ns)
+    generator.start_ns = compute_rested_ns(tables, index, max(arrival_ns, generator.birth_ns))
     failure_count = math.log(1 - draw_uniform(tables)) / generator.log_failure
     duration_ns = int(min(math.floor(failure_count + 1) * float(generator.period_ns), float(NEVER_NS >> 2)))
-    tables.nodes[schedule_event(tables, generator.start_ns + duration_ns, BIRTH, index, 0)].value = generator.version
+    generator.end_ns = generator.start_ns + duration_ns
+    tables.nodes[schedule_event(tables, generator.end_ns, BIRTH, index, 0)].value = generator.version
+    if tables.counters[0].is_backbone:
+        announce_period(tables, index, generator.start_ns, generator.end_ns)

@@ -19,7 +19,9 @@ _MAX_SCANNED_ENTRIES_PER_JOIN: Final = 16
 _GROWTH_FACTOR: Final = 64
 _MAX_GROWTH_BYTES: Final = 1 << 30
 # By output, the counter of its length.
-_OUTPUTS: Final = {name: f"{name[:-1]}_count" for name in ("heralds", "steps", "locals", "slots", "messages")}
+_OUTPUTS: Final = {
+    name: f"{name[:-1]}_count" for name in ("heralds", "steps", "locals", "slots", "periods", "messages")
+}
 # By pool: the field that links its free records, and the counter with the first of them.
 _POOLS: Final = {
     "nodes": ("sibling", "free_node"),
@@ -46,7 +48,7 @@ class KernelMemory:
         self._max_port_count = max(map(len, testbed.neighbors))
         self.tables = tables = Tables()
         tables.processors = build_processors(testbed, processor_workers)
-        tables.randoms = np.zeros(0)
+        tables.randoms, tables.lent_periods = np.zeros(0), np.zeros(0, records.PERIOD_ROW)
         self.counters = self.tables.counters[0]
         # By array, as `ranges` describes: the unused indices. By run: the segments to free with it.
         self._free_ranges = {name: [1, NEVER_NS] for name in _SEGMENTED}

@@ -16,12 +16,13 @@ from qlease.protocol.reports import Lease
 
 
 class Schedule(NamedTuple):
-    """`HERALD_ROW`, `STEP`, `LOCAL_ROW` and `SLOT_ROW` records. Only `slots` has kernel time."""
+    """`HERALD_ROW`, `STEP`, `LOCAL_ROW`, `SLOT_ROW` and `PERIOD_ROW` records."""
 
     heralds: Records
     steps: Records
     locals: Records
     slots: Records
+    periods: Records
 
 
 class Scheduler:
@@ -48,6 +49,16 @@ class Scheduler:
     @property
     def next_event_ns(self) -> int:
         return NEVER_NS if self._next_ns == NEVER_NS else self._next_ns + int(self._counters.pause_ns)
+
+    @property
+    def time_ns(self) -> int:
+        """No event and no input takes effect before this time."""
+        return int(self._counters.now_ns + self._counters.pause_ns)
+
+    def skip_idle_time(self, time_ns: int) -> None:
+        """Move `time_ns` forward to the argument, or to the next event if that is earlier."""
+        counters = self._counters
+        counters.now_ns = max(counters.now_ns, min(time_ns - counters.pause_ns, self._next_ns))
 
     def start_run(self, tables: RunTables, lease: Lease, time_ns: int) -> int:
         """Start at `time_ns`, or after the events that have already run. Return that time."""
@@ -98,7 +109,8 @@ class Scheduler:
     def advance(self, earliest_ns: int, horizon_ns: int, max_event_count: int) -> int:
         """Run events up to `horizon_ns`. Return the pause of the testbed that delays the first to `earliest_ns`."""
         counters, pause_ns = self._counters, max(earliest_ns - self.next_event_ns, 0)
-        counters.pause_ns += pause_ns
+        if pause_ns:
+            self._pause_kernel(pause_ns)
         counters.horizon_ns = horizon_ns - counters.pause_ns
         # A return for lack of space restarts the count, which the growth of the arrays makes rare.
         for _ in range(2):
@@ -125,12 +137,16 @@ class Scheduler:
         return [number for number in numbers if number in self._indices]
 
     def count_heralds(self) -> dict[int, int]:
-        return dict(enumerate(self._memory.tables.generators["herald_count"].tolist()))
+        """Return the heralds of each link that has had any."""
+        return _index_nonzero_values(self._memory.tables.generators["herald_count"])
 
     def count_occupied_slots(self) -> dict[int, int]:
-        """Return, by processor, the slots that are lent to a link or hold a half."""
+        """Return, by processor with any, the slots that are lent to a link or hold a half."""
         processors = self._memory.tables.processors
-        return dict(enumerate((processors["slot_count"] - processors["free_count"]).tolist()))
+        return _index_nonzero_values(processors["slot_count"] - processors["free_count"])
+
+    def _pause_kernel(self, duration_ns: int) -> None:
+        self._counters.pause_ns += duration_ns
 
     def _change_pools(self, run: int, links: Records, change: int, time_ns: int) -> None:
         while len(links):
@@ -142,3 +158,8 @@ class Scheduler:
 
     def _update_next_event(self) -> None:
         self._next_ns = int(scheduling.run_events(self._memory.tables, 0))
+
+
+def _index_nonzero_values(values: Records) -> dict[int, int]:
+    indices = values.nonzero()[0]
+    return dict(zip(indices.tolist(), values[indices].tolist(), strict=True))

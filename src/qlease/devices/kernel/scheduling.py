@@ -116,6 +116,16 @@ def change_pools(tables: Tables, run: int, link_indices: Records, change: int, t
 
 
 @jit_entry_point
+def set_slot_count(tables: Tables, index: int, slot_count: int) -> None:
+    """`free_count` is negative while the processor uses more than `slot_count` slots."""
+    processor = tables.processors[index]
+    processor.free_count += slot_count - processor.slot_count
+    processor.slot_count, processor.claim_limit = slot_count, max(slot_count - 1, 1)
+    task = tables.nodes[push_task(tables, 0, kinds.RELEASE_SLOTS, index, 0)]
+    task.value = task.execution = 0
+
+
+@jit_entry_point
 def convert_input_time(tables: Tables, time_ns: int) -> int:
     """Return the kernel time at which an input takes effect. An idle kernel moves there at once."""
     counters = tables.counters[0]

@@ -26,5 +26,6 @@ def has_headroom(tables: Tables) -> bool:
         and counters.step_count + headroom <= len(tables.steps)
         and counters.local_count + headroom <= len(tables.locals)
         and counters.slot_count + headroom <= len(tables.slots)
+        and counters.period_count + headroom <= len(tables.periods)
         and counters.message_count + headroom <= len(tables.messages)
     )

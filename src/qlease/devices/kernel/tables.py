@@ -67,7 +67,8 @@ JOIN: Final = _define_record("key time_ns signal_ns", "missing_count value argum
 COUNTERS: Final = _define_record(
     "now_ns horizon_ns pause_ns max_age_ns max_slack_ns overdue_ns time_slice_ns commit_ns protocol headroom "
     "is_tracing events tasks free_node free_node_count free_attempt free_attempt_count free_step free_step_count "
-    "join_count random_index fault_count claim_count herald_count step_count local_count slot_count message_count"
+    "join_count random_index fault_count claim_count herald_count step_count local_count slot_count message_count "
+    "is_backbone period_count"
 )
 
 # One operation of one part. `kind` is as in `PartGraph`. An edge leads `step` executions ahead, and `is_signal` if it
@@ -109,9 +110,12 @@ LINK: Final = _define_record(
     "spare_limit spare_count spares pool_count pools"
 )
 # What only a link's generator knows. It has `request_count` orders without a pair, and `credit_count` slots.
+# It generates from `start_ns` to `end_ns`. In a region, its `lent_periods` are from `next_period` to `period_limit`.
+# The backbone may generate for a `share` of the time, which covers its past generations by `repaid_ns`.
 GENERATOR: Final = _define_record(
-    "period_ns request_count first_credit credit_count version start_ns birth_ns herald_count",
-    float64="log_failure loss_probability",
+    "period_ns request_count first_credit credit_count version start_ns end_ns birth_ns herald_count next_period "
+    "period_limit repaid_ns",
+    float64="log_failure loss_probability share",
 )
 # One try of a remote operation. `version` changes with each try, and `operation_version` with each operation.
 # `expiry_ns` is that of its oldest heralded pair in kernel time, and `oldest_ns` that pair's birth in network time.
@@ -136,6 +140,7 @@ RESERVATION_ROW: Final = -1
 HERALD_ROW: Final = _define_record("run key sequence time_ns requested_ns", "kind value position link")
 LOCAL_ROW: Final = _define_record("run finished_ns", "number worker")
 SLOT_ROW: Final = _define_record("processor start_ns end_ns")
+PERIOD_ROW: Final = _define_record("link start_ns end_ns")
 # One processor's share of an operation that sends or needs a message. It must have `input_count` messages, those that
 # it waits for by `ready_ns`. `first_end` and `last_end` are processors. An executor fills `bits`,
 # `frame_value`, `birth_ns` (a lower bound for `oldest_ns` on its own clock) and `age_ns` (an upper bound at `due_ns`).
@@ -177,10 +182,12 @@ _ITEM_TYPES: Final[dict[str, np.dtype[Any]]] = {
     "attempts": ATTEMPT,
     "randoms": np.dtype(np.float64),
     "open_steps": STEP,
+    "lent_periods": PERIOD_ROW,
     "heralds": HERALD_ROW,
     "steps": STEP,
     "locals": LOCAL_ROW,
     "slots": SLOT_ROW,
+    "periods": PERIOD_ROW,
     "messages": MESSAGE,
 }
 
@@ -193,7 +200,7 @@ class Tables(ArrayTable, layout={name: (dtype, 1) for name, dtype in _ITEM_TYPES
 
     `hops` has a row for each attempt, and `credits` a ring for each generator, with the times at which its credits
     arrive. `ports` lists each processor's links. `randoms` is uniform in [0, 1).
-    `open_steps` has the steps that wait for messages. The last five arrays are outputs.
+    `open_steps` has the steps that wait for messages. The last six arrays are outputs.
     """
 
     counters: Records
@@ -214,8 +221,10 @@ class Tables(ArrayTable, layout={name: (dtype, 1) for name, dtype in _ITEM_TYPES
     hops: Records
     randoms: Records
     open_steps: Records
+    lent_periods: Records
     heralds: Records
     steps: Records
     locals: Records
     slots: Records
+    periods: Records
     messages: Records

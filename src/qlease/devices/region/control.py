@@ -1,8 +1,8 @@
-"""The controller: it computes the schedule a lookahead before the clock, and owns the pairs of every link."""
+"""A controller: it computes the schedule of its runs a lookahead before the clock, and owns their pairs."""
 
 from collections.abc import Callable
-from itertools import chain
-from typing import Final
+from dataclasses import dataclass
+from typing import Final, Generic, TypeVar
 
 import numpy as np
 import zstandard
@@ -10,8 +10,8 @@ import zstandard
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel.loading import load_plan
 from qlease.devices.kernel.scheduler import Schedule, Scheduler
-from qlease.devices.kernel.tables import RESERVATION_ROW, Records
-from qlease.devices.messages import SchedulePart
+from qlease.devices.kernel.tables import NEVER_NS, RESERVATION_ROW, Records
+from qlease.devices.messages import ChannelMessage, RunReady, SchedulePart
 from qlease.devices.open_report import ROW_TYPE
 from qlease.devices.region import tracing
 from qlease.devices.region.grouping import group_rows, select_rows
@@ -25,26 +25,47 @@ MAX_EVENTS_PER_TURN: Final = 32_768
 MAX_BUSY_FRACTION: Final = 0.85
 MAX_LOADING_NS: Final = 5 * MILLISECOND
 
+SchedulerT = TypeVar("SchedulerT", bound=Scheduler, covariant=True)
 
-class Controller:
-    """A run starts once each of its executors has, so that none gets a step or a bit of a run that it does not know."""
 
-    def __init__(self, host: DeviceHost, send_part: Callable[[int, SchedulePart], None]) -> None:
+@dataclass(slots=True)
+class WaitingRun:
+    """A run that has not started. It may from network time `ready_ns`, once no worker is missing."""
+
+    plan: RunPlan
+    missing_workers: set[int]
+    ready_ns: int = 0
+
+
+class Controller(Generic[SchedulerT]):
+    """A run starts once each of its executors has, so that none gets a step or a bit of a run that it does not know.
+
+    A run's *children* are those of its workers that this one sends steps to.
+    """
+
+    def __init__(
+        self,
+        host: DeviceHost,
+        worker: int,
+        send_message: Callable[[int, ChannelMessage], None],
+        scheduler_type: type[SchedulerT],
+    ) -> None:
         self._host = host
+        self._worker = worker
         self._events = host.events
-        self._send_part = send_part
+        self._send_message = send_message
         self._pacing = host.pacing
         self._herald_count = self._pause_ns = self._rested_ns = 0
         self._compressor = zstandard.ZstdCompressor(level=1)
         seed = host.random.getrandbits(64)
-        self.scheduler = Scheduler(
+        self.scheduler = scheduler_type(
             host.testbed, host.layout.settings, host.layout.processor_workers, seed, host.is_tracing
         )
-        # By run: its executors, and until it starts, its plan and the executors that are not ready.
-        self._executors: dict[int, set[int]] = {}
-        self._waiting: dict[int, tuple[RunPlan, set[int]]] = {}
+        self._children: dict[int, set[int]] = {}
+        self._waiting: dict[int, WaitingRun] = {}
         # In their order, the waiting runs that are ready.
         self._startable: dict[int, None] = {}
+        self._started: set[int] = set()
 
     def take_load(self) -> tuple[int, int]:
         """Return the number of heralds since the last call, and for how long the testbed has paused."""
@@ -52,39 +73,49 @@ class Controller:
         return load
 
     def add_run(self, plan: RunPlan) -> None:
-        processors = chain(plan.placement.processors, *chain.from_iterable(plan.placement.routes))
-        self._executors[plan.run] = workers = {self._host.layout.processor_workers[index] for index in processors}
-        self._waiting[plan.run] = (plan, set(workers))
+        layout, processors = self._host.layout, plan.placement.collect_processors()
+        workers = layout.list_run_workers(processors)
+        children = {worker for worker in workers if layout.parent_workers.get(worker) == self._worker}
+        children |= {self._worker}.intersection(layout.processor_workers[index] for index in processors)
+        self._children[plan.run], self._waiting[plan.run] = children, WaitingRun(plan, set(children))
 
-    def record_ready(self, run: int, worker: int) -> None:
-        if run in self._waiting:
-            self._waiting[run][1].discard(worker)
-            self._queue_if_ready(self._host.runs[run])
+    def record_ready(self, worker: int, message: RunReady) -> None:
+        if (waiting := self._waiting.get(message.run)) is not None:
+            waiting.missing_workers.discard(worker)
+            waiting.ready_ns = max(waiting.ready_ns, message.time_ns)
+            self._queue_if_ready(self._host.runs[message.run])
 
     def resume_runs(self) -> None:
         for number in list(self._waiting):
             self._queue_if_ready(self._host.runs[number])
 
     def apply_lease(self, run: Run) -> None:
-        if run.number not in self._waiting:
+        if run.number in self._started:
             self.scheduler.set_lease(run.lease, self._events.real_ns + self._compute_lead_ns(run))
 
     def stop_run(self, run: int) -> None:
-        del self._executors[run]
+        del self._children[run]
         self._startable.pop(run, None)
-        if self._waiting.pop(run, None) is None:
+        self._waiting.pop(run, None)
+        if run in self._started:
+            self._started.remove(run)
             self.scheduler.stop_run(run)
 
-    def fault_runs(self, worker: int) -> None:
-        """Roll back the runs whose steps an earlier process of `worker` may have lost."""
-        for number, workers in list(self._executors.items()):
-            if worker in workers and number not in self._waiting:
+    def handle_restart(self, worker: int) -> None:
+        """Roll back the runs whose steps an earlier process of `worker` may have lost, and await it for the others."""
+        for number in [number for number, children in self._children.items() if worker in children]:
+            if number in self._waiting:
+                self._waiting[number].missing_workers.add(worker)
+                self._startable.pop(number, None)
+            else:
                 self._host.fault_run(self._host.runs[number])
 
+    def run_timers(self) -> None:
+        """The worker calls this periodically."""
+
     def get_next_due_ns(self) -> int:
-        """Return the network time of the next turn, which computes one tick of the schedule."""
-        due_ns = self.scheduler.next_event_ns - self._pacing.lookahead_ns + self._pacing.tick_ns
-        return max(self._events.real_ns if self._startable else due_ns, self._rested_ns)
+        """Return the network time of the next turn."""
+        return max(self._events.real_ns if self._startable else self._get_turn_due_ns(), self._rested_ns)
 
     def advance(self) -> None:
         if self._events.real_ns >= self._rested_ns:
@@ -97,11 +128,11 @@ class Controller:
     def _run_turn(self) -> None:
         host, events = self._host, self._events
         self._start_runs()
-        if self.scheduler.next_event_ns + self._pacing.tick_ns > self._get_horizon_ns():
+        if self._get_turn_due_ns() > events.real_ns:
             return
         for session in host.sessions.values():
             if not self._is_leased(session.expires_ns):
-                for number in sorted((session.leased_runs & host.runs.keys()) - self._waiting.keys()):
+                for number in sorted(session.leased_runs & self._started):
                     host.fault_run(host.runs[number])
         earliest_ns = events.real_ns + self._pacing.pause_lead_ns
         self._pause_ns += self.scheduler.advance(earliest_ns, self._get_horizon_ns(), MAX_EVENTS_PER_TURN)
@@ -114,8 +145,17 @@ class Controller:
         for number in self.scheduler.take_faulted_runs():
             host.fault_run(host.runs[number])
 
+    def _get_turn_due_ns(self) -> int:
+        """Return when the horizon is one tick beyond the next event."""
+        end_ns = self.scheduler.next_event_ns + self._pacing.tick_ns
+        return end_ns - self._pacing.lookahead_ns if end_ns <= self._get_limit_ns() else NEVER_NS
+
+    def _get_limit_ns(self) -> int:
+        """Return the network time beyond which events depend on a message that has not arrived."""
+        return NEVER_NS
+
     def _get_horizon_ns(self) -> int:
-        return self._events.real_ns + self._pacing.lookahead_ns
+        return min(self._events.real_ns + self._pacing.lookahead_ns, self._get_limit_ns())
 
     def _is_leased(self, expires_ns: int) -> bool:
         """Return whether a lease covers every birth up to the horizon."""
@@ -126,8 +166,7 @@ class Controller:
         return self._pacing.lookahead_ns if run.epoch else self._pacing.pause_lead_ns
 
     def _queue_if_ready(self, run: Run) -> None:
-        _, missing_workers = self._waiting[run.number]
-        if not missing_workers and self._is_leased(run.session.expires_ns):
+        if not self._waiting[run.number].missing_workers and self._is_leased(run.session.expires_ns):
             self._startable[run.number] = None
 
     def _start_runs(self) -> None:
@@ -136,11 +175,12 @@ class Controller:
         while self._startable and host.timeline.now_ns < end_ns:
             run = host.runs[next(iter(self._startable))]
             del self._startable[run.number]
-            plan, _ = self._waiting.pop(run.number)
+            waiting = self._waiting.pop(run.number)
+            self._started.add(run.number)
             self.scheduler.start_run(
-                load_plan(host.testbed, host.layout.settings, plan),
+                load_plan(host.testbed, host.layout.settings, waiting.plan),
                 run.lease,
-                self._events.real_ns + self._compute_lead_ns(run),
+                max(self._events.real_ns + self._compute_lead_ns(run), waiting.ready_ns),
             )
             self._events.read_clock()
 
@@ -173,10 +213,14 @@ class Controller:
             session.report.add_herald(number, encoded)
 
     def _send_schedule(self, schedule: Schedule) -> None:
-        steps, local_rows = (dict(group_rows(rows, rows["worker"])) for rows in (schedule.steps, schedule.locals))
-        real_ns, clock_ns = self._events.real_ns, self._events.real_ns - self._events.offset_ns
-        for worker in sorted(steps.keys() | local_rows.keys()):
-            contents = [rows[worker].tobytes() if worker in rows else b"" for rows in (steps, local_rows)]
-            if worker != self._host.layout.controller:
+        real_ns = self._events.real_ns
+        self._send_rows(real_ns, real_ns - self._events.offset_ns, schedule.steps, schedule.locals)
+
+    def _send_rows(self, time_ns: int, clock_ns: int, steps: Records, local_rows: Records) -> None:
+        """Send the rows to their executors. The first two arguments are those of `SchedulePart`."""
+        groups = [dict(group_rows(rows, rows["worker"])) for rows in (steps, local_rows)]
+        for worker in sorted(groups[0].keys() | groups[1].keys()):
+            contents = [rows[worker].tobytes() if worker in rows else b"" for rows in groups]
+            if worker != self._worker:
                 contents = list(map(self._compressor.compress, contents))
-            self._send_part(worker, SchedulePart(real_ns, clock_ns, *contents))
+            self._send_message(worker, SchedulePart(time_ns, clock_ns, *contents))

@@ -20,7 +20,11 @@ def trace_schedule(host: DeviceHost, schedule: Schedule) -> None:
             run, is_lost = host.runs[number], kind == RowKind.LOST_HERALD
             header = (*host.date_trace(run, birth_ns), run.format_pair_id(key, position // 2, sequence), link)
             host.write_trace(HeraldTrace(*header, is_lost, birth_ns, requested_ns))
-    for row in schedule.slots.tolist():
+    trace_slots(host, schedule.slots)
+
+
+def trace_slots(host: DeviceHost, rows: Records) -> None:
+    for row in rows.tolist():
         host.write_trace(SlotTrace(*row))
 
 
