@@ -268,9 +268,9 @@ class Recorder:
             await self.send_request("valid token", user, "/v1/me")
 
     async def probe_old_token(self, user, url, change):
-        """Use a replaced token on the gateway at `url` until it has been rejected twice."""
+        """Use a replaced token on the gateway at `url` until it has been rejected twice, or the gateway is removed."""
         rejection_count = 0
-        while rejection_count < 2:
+        while rejection_count < 2 and url in self.urls:
             event = await self.send_request("old token", user, "/v1/me", url=url, timeout_s=3, **change)
             rejection_count += event["status"] == 401
             await asyncio.sleep(POLL_INTERVAL_S)
