@@ -77,19 +77,19 @@ def explain_beside_others(other_count, width, hop_count, settings=None, seed=1):
 
 
 @pytest.mark.parametrize(
-    ("width", "hop_count", "settings"),
+    ("other_count", "width", "hop_count", "settings"),
     [
-        (1, 1, None),
-        (8, 1, None),
-        (1, 3, None),
-        (8, 2, None),
-        (2, 2, Settings(swapping="sequential")),
-        (4, 1, Settings(policy="reserve-after-herald")),
+        # With three others, each has a quarter of the usage and yields to this program.
+        (4, 1, 1, None),
+        (3, 8, 1, None),
+        (3, 1, 3, None),
+        (3, 8, 2, None),
+        (3, 2, 2, Settings(swapping="sequential")),
+        (3, 4, 1, Settings(policy="reserve-after-herald")),
     ],
 )
-def test_waits_for_other_programs_are_contention(width, hop_count, settings):
-    # With fewer users, those above a quarter of the usage would yield to this one.
-    alone, shared = (explain_beside_others(count, width, hop_count, settings) for count in (0, 4))
+def test_waits_for_other_programs_are_contention(other_count, width, hop_count, settings):
+    alone, shared = (explain_beside_others(count, width, hop_count, settings) for count in (0, other_count))
     assert alone.phases_s["contention"] == 0
     assert shared.physical_time_s > 1.5 * alone.physical_time_s
     assert shared.phases_s["contention"] == pytest.approx(shared.physical_time_s - alone.physical_time_s, rel=0.2)

@@ -95,6 +95,7 @@ def test_large_program_survives_a_worker_restart_in_small_messages(monkeypatch):
     assert cluster.run_until_done()
     assert job.status.counts == {"0011": 8}
     assert max(sizes) < MAX_MESSAGE_BYTES
+    assert job.status.rollback_count in (1, 2)
     assert job.status.rollback_count == 1
 
 

@@ -137,6 +137,15 @@ def test_short_program_preempts_one_of_many_users_once_no_program_ends():
     assert bell.is_running and sum(program.preemption_count for program in programs) == 1
 
 
+@pytest.mark.parametrize(("user_count", "preemption_count"), [(16, 0), (8, 1)])
+def test_long_program_preempts_only_a_user_with_three_times_its_rank(user_count, preemption_count):
+    scheduler = Scheduler(max_running_programs=32)
+    programs = [scheduler.admit_program(f"user-{index % user_count}") for index in range(32)]
+    scheduler.admit_program("light")
+    scheduler.finish_programs(elapsed_s=10)
+    assert sum(program.preemption_count for program in programs) == preemption_count
+
+
 def test_step_of_an_optimizer_passes_the_bulk_work_of_its_own_user():
     scheduler = start_flood()
     step = scheduler.admit_program("flooder", BELL)

@@ -59,9 +59,10 @@ def test_ended_programs_count_until_their_cost_has_decayed(idle_s, weight, is_li
     assert scheduler.admit_program("ada", build_chain(600)).is_running == is_light
 
 
-def test_stream_of_ever_lighter_users_does_not_stop_the_queue():
+@pytest.mark.parametrize("interval_s", [0.04, 0.25])
+def test_stream_of_ever_lighter_users_does_not_stop_the_queue(interval_s):
     scheduler, programs = saturate_links()
-    for index in range(120):
-        scheduler.admit_program(f"light-{index}", build_chain(2900 - 10 * index))
-        scheduler.finish_programs(scheduler.table.list_running()[0], elapsed_s=0.25)
-    assert all(program.has_started for program in programs)
+    while not all(program.has_started for program in programs):
+        assert scheduler.time_s < scheduler.network.model.settings.max_backlog_s
+        scheduler.admit_program(f"light-{scheduler.time_s}", build_chain(2900 - round(80 * scheduler.time_s)))
+        scheduler.finish_programs(scheduler.table.list_running()[0], elapsed_s=interval_s)

@@ -87,5 +87,6 @@ def test_virtual_clock_gives_the_same_physics_at_any_scale(hop_count, factor, le
 
 @pytest.mark.parametrize("factor", [1e-3, 1e-2])
 def test_lifetime_below_the_latency_between_workers_needs_no_time_scale(factor):
-    job, results = run_chain(build_noisy_testbed(3, factor), 3, 3)
+    job, results = run_chain(testbed := build_noisy_testbed(3, factor), 3, 3)
     assert (job.status.state, job.status.rollback_count, len(results)) == ("completed", 0, 3)
+    assert max(result.pair_age_ms for result in results) <= testbed.pair_lifetime_ms

@@ -23,10 +23,11 @@ def delay_grants(cluster, worker, delay_ns):
     simulator.interceptor = intercept
 
 
-def test_no_result_is_dated_after_its_expiry_when_the_generator_lags():
+@pytest.mark.parametrize("worker", ["worker-0", "worker-1", "worker-2"], ids=["controller", "end", "other executor"])
+def test_no_result_is_dated_after_its_expiry_when_a_worker_lags(worker):
     cluster = create_cluster(worker_count=None)
     auditor, job = SimulatedAuditor(cluster), submit_mirror_program(cluster)
-    delay_grants(cluster, f"worker-{cluster.layout.link_workers[1]}", 30 * MILLISECOND)
+    delay_grants(cluster, worker, 30 * MILLISECOND)
     assert auditor.audit_after_recovery().violations == []
     expiries = {pair.id: pair.expires_at for pair in cluster.read_pairs(job)}
     results = [result for result in cluster.read_results(job) if result.pairs]
