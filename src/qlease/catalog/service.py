@@ -69,7 +69,7 @@ from qlease.runtime.rpc.requests import Reply
 from qlease.scheduler.performance.network import Network
 from qlease.scheduler.performance.route_model import RouteModel
 from qlease.scheduler.placement.planner import load_policy
-from qlease.scheduler.reservations.table import ScheduledProgram
+from qlease.scheduler.reservations.program import ScheduledProgram
 from qlease.storage.replica_storage import Storage
 
 # A refusal costs far less than the retransmissions of a request that waits, and no lease depends on this event loop.
@@ -179,7 +179,7 @@ class CatalogService(ReplicatedService):
     def _load_layout(self, layout: Layout) -> None:
         self._layout, testbed = layout, Testbed(layout.testbed)
         failover_ns = compute_failover_ns(testbed, layout)
-        self._model = RouteModel(testbed, layout.settings, failover_ns, self._has_real_hosts)
+        self._model = RouteModel(testbed, layout.settings, failover_ns, self._has_real_hosts, layout.processor_regions)
         self._policy = load_policy(layout.settings.placement)
 
     @property

@@ -91,6 +91,12 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True)
         """Each processor's regional controller, or else `controller`."""
         return tuple(self.parent_workers.get(worker, self.controller) for worker in self.processor_workers)
 
+    @functools.cached_property
+    def processor_regions(self) -> tuple[int, ...]:
+        """Each processor's region, numbered from 0."""
+        regions = {controller: index for index, controller in enumerate(sorted(set(self.processor_controllers)))}
+        return tuple(regions[controller] for controller in self.processor_controllers)
+
     def get_run_controller(self, processors: Iterable[int]) -> int:
         """Return the worker that schedules a run on `processors`, which include those that its routes pass."""
         controllers = {self.processor_controllers[processor] for processor in processors}

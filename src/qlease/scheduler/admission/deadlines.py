@@ -29,7 +29,7 @@ from qlease.scheduler.admission.estimate import (
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import Network
-from qlease.scheduler.placement.planner import describe_qubit_shortage
+from qlease.scheduler.placement.confinement import describe_qubit_shortage
 from qlease.scheduler.reservations.deadline_guard import DeadlineGuard
 from qlease.scheduler.reservations.deadline_schedule import TOLERANCE_S, DeadlineSchedule, Reservation
 from qlease.scheduler.reservations.dispatch import Dispatcher

@@ -1,7 +1,9 @@
 """The part of a testbed that is in service, as the arrays and adjacency lists that the policies read."""
 
+import copy
 import functools
-from collections.abc import Sequence, Set
+from collections.abc import Callable, Sequence, Set
+from typing import TypeVar, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +18,7 @@ from qlease.scheduler.performance.route_model import RouteModel
 FloatArray = NDArray[np.float64]
 IntArray = NDArray[np.intp]
 BoolArray = NDArray[np.bool_]
+T = TypeVar("T")
 
 UNREACHABLE = 1_000_000
 _CACHED_SOURCE_COUNT = 1024
@@ -33,6 +36,8 @@ class Network:
     `i < link_count`, and otherwise processor `i - link_count`.
 
     `neighbors[a]` maps each processor that a link in service joins to `a` to that link's index.
+    `members` and `member_links` are all devices, in service or not, or those of one region in a view of it.
+    `available_qubits` has the data qubits of each processor, or -1 if it is out of service.
     """
 
     def __init__(
@@ -46,9 +51,6 @@ class Network:
         self.link_count = len(testbed.links)
         self.resource_count = self.link_count + self.processor_count
         self.excluded_processors, self.excluded_links = frozenset(excluded_processors), frozenset(excluded_links)
-        self.is_complete = not excluded_processors and not excluded_links
-
-        self.is_processor_available = np.array([i not in excluded_processors for i in range(self.processor_count)])
         self.data_qubits: IntArray = np.array([spec.data_qubits for spec in testbed.processors], dtype=np.intp)
         self.one_way_delay_s: FloatArray = np.array([spec.one_way_delay_ns for spec in testbed.processors]) / SECOND
         self.measurement_ns: IntArray = np.array(
@@ -66,8 +68,6 @@ class Network:
         self.link_ends: IntArray = np.array([link.ends for link in testbed.links], dtype=np.intp).reshape(-1, 2)
         # Each link's column has its own resource, and those of its two ends.
         self.link_resources: IntArray = np.vstack([np.arange(self.link_count), self.link_count + self.link_ends.T])
-        self.is_link_available: BoolArray = np.logical_and(*self.is_processor_available[self.link_ends.T])
-        self.is_link_available[list(excluded_links)] = False
         self.generation_s: FloatArray = np.array([link.mean_generation_ns for link in testbed.links]) / SECOND
         self.link_delay_s: FloatArray = np.array([link.delay_ns for link in testbed.links]) / SECOND
         self.typical_generation_s = float(np.median(self.generation_s)) if testbed.links else 1.0
@@ -88,11 +88,42 @@ class Network:
         self.nominal_pair_s = self.typical_generation_s + 2 * self.typical_link_delay_s
         self.nominal_correction_s = 2 * float(self.one_way_delay_s.mean())
 
+        self.processor_regions: IntArray = np.array(model.processor_regions, np.intp)
+        first_regions, second_regions = self.processor_regions[self.link_ends.T]
+        # A link between two regions has the index after the last region's.
+        self.link_regions: IntArray = np.where(first_regions == second_regions, first_regions, model.region_count)
+        self._restrict_devices(np.ones(self.processor_count, np.bool_))
+
+    def get_region(self, region: int) -> "Network":
+        """Return the view in which only the devices of `region` are in service."""
+        if region not in self._regions:
+            view = self._regions[region] = copy.copy(self)
+            view._restrict_devices(self.processor_regions == region)
+        return self._regions[region]
+
+    def get_derived(self, compute: Callable[["Network"], T]) -> T:
+        """Return `compute(self)`, which is cached for as long as this view exists."""
+        if compute not in self._derived:
+            self._derived[compute] = compute(self)
+        return cast(T, self._derived[compute])
+
+    def _restrict_devices(self, is_member: BoolArray) -> None:
+        self.members: IntArray = np.flatnonzero(is_member)
+        self.member_links: IntArray = np.flatnonzero(np.logical_and(*is_member[self.link_ends.T]))
+        self.is_complete = not self.excluded_processors and not self.excluded_links and bool(is_member.all())
+        self.is_processor_available = is_member.copy()
+        self.is_processor_available[list(self.excluded_processors)] = False
+        self.is_link_available: BoolArray = np.logical_and(*self.is_processor_available[self.link_ends.T])
+        self.is_link_available[list(self.excluded_links)] = False
+        self.available_qubits: IntArray = np.where(self.is_processor_available, self.data_qubits, -1)
         is_available = self.is_link_available.tolist()
-        self.neighbors = [
-            {end: link for end, link in links.items() if is_available[link]} for links in testbed.neighbors
-        ]
+        self.neighbors: list[dict[int, int]] = [{}] * self.processor_count
+        for processor in self.members.tolist():
+            links = self.testbed.neighbors[processor]
+            self.neighbors[processor] = {end: link for end, link in links.items() if is_available[link]}
         self.get_hop_counts = functools.lru_cache(_CACHED_SOURCE_COUNT)(self._compute_hop_counts)
+        self._regions: dict[int, Network] = {}
+        self._derived: dict[object, object] = {}
 
     def describe_resource(self, resource: int) -> str:
         if resource < self.link_count:
@@ -104,19 +135,21 @@ class Network:
         neighbors = [end for source in sources for end in self.neighbors[source]]
         hop_counts = np.full(self.processor_count, UNREACHABLE)
         if neighbors:
-            distances = dijkstra(self._swap_graph, indices=np.unique(neighbors), unweighted=True, min_only=True)
+            distances = dijkstra(
+                self.get_derived(_build_swap_graph), indices=np.unique(neighbors), unweighted=True, min_only=True
+            )
             hop_counts = np.minimum(distances + 1, UNREACHABLE).astype(np.intp)
         hop_counts[list(sources)] = 0
         return hop_counts
 
-    @functools.cached_property
-    def _swap_graph(self) -> csr_array:
-        """The links in service, as arcs that leave a processor which can swap."""
-        ends = self.link_ends[self.is_link_available].astype(np.int32)
-        arcs = np.concatenate([ends, ends[:, ::-1]])
-        arcs = arcs[np.array(self.can_swap)[arcs[:, 0]]]
-        return csr_array((np.ones(len(arcs)), tuple(arcs.T)), shape=(self.processor_count,) * 2)
-
     def _compute_hop_counts(self, source: int) -> list[int]:
         hop_counts: list[int] = self.measure_hop_counts([source]).tolist()
         return hop_counts
+
+
+def _build_swap_graph(network: Network) -> csr_array:
+    """Return the links in service, as arcs that leave a processor which can swap."""
+    ends = network.link_ends[network.is_link_available].astype(np.int32)
+    arcs = np.concatenate([ends, ends[:, ::-1]])
+    arcs = arcs[np.array(network.can_swap)[arcs[:, 0]]]
+    return csr_array((np.ones(len(arcs)), tuple(arcs.T)), shape=(network.processor_count,) * 2)

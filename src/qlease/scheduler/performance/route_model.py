@@ -2,6 +2,7 @@
 
 import functools
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from qlease.model.program import RunOptions
@@ -69,6 +70,7 @@ class RouteModel:
     `margin_ns` is the declared commit of a reservation under `reserve-after-herald`, and otherwise 0.
     `failover_ns` is the time for which the failure of a coordinator can stop a program. Without `has_real_hosts`, as in
     the simulator, computation takes no time. Only `round_trips` changes, and no profile depends on it.
+    `processor_regions` is as in `Layout`, and by default there is one region.
     """
 
     def __init__(
@@ -77,7 +79,10 @@ class RouteModel:
         settings: Settings,
         failover_ns: int = 0,
         has_real_hosts: bool = False,
+        processor_regions: Sequence[int] = (),
     ) -> None:
+        self.processor_regions = tuple(processor_regions) or (0,) * len(testbed.processors)
+        self.region_count = 1 + max(self.processor_regions)
         self.has_real_hosts = has_real_hosts
         self.failover_ns = failover_ns
         self.testbed = testbed

@@ -1,5 +1,6 @@
 """Runs a placement policy in short steps, validates its choices and explains why a program cannot be placed."""
 
+import contextlib
 import dataclasses
 import itertools
 import logging
@@ -16,6 +17,7 @@ from qlease.scheduler.performance.footprint import Footprint, FootprintBuilder
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import IntArray, Network
 from qlease.scheduler.performance.route_model import Route
+from qlease.scheduler.placement.confinement import choose_networks, describe_qubit_shortage
 from qlease.scheduler.placement.load_aware import LoadAwarePolicy
 from qlease.scheduler.placement.routing import find_static_route
 from qlease.scheduler.placement.shortest_path import ShortestPathPolicy
@@ -80,6 +82,21 @@ def plan_program(
 ) -> Steps[Plan]:
     """Place and route `demand`, or raise `ProgramRefusedError` with the numbers."""
     check_swapping_options(network.model.settings, demand.options)
+    *preferred, last = choose_networks(network, demand, load, free_data_qubits, home_hop_counts)
+    for view in preferred:
+        with contextlib.suppress(ProgramRefusedError):
+            return (yield from _plan_in_network(policy, view, demand, load, free_data_qubits, home_hop_counts))
+    return (yield from _plan_in_network(policy, last, demand, load, free_data_qubits, home_hop_counts))
+
+
+def _plan_in_network(
+    policy: PlacementPolicy,
+    network: Network,
+    demand: Demand,
+    load: Load,
+    free_data_qubits: IntArray,
+    home_hop_counts: IntArray | None,
+) -> Steps[Plan]:
     free = free_data_qubits if network.is_complete else np.where(network.is_processor_available, free_data_qubits, -1)
     if shortage := describe_qubit_shortage(demand, free):
         raise ProgramRefusedError(shortage)
@@ -91,7 +108,7 @@ def plan_program(
             raise
     # Avoiding load may have spread the parts further apart than the pair lifetime allows.
     yield
-    return (yield from plan_program(policy, network, demand, Load(network), free, home_hop_counts))
+    return (yield from _plan_in_network(policy, network, demand, Load(network), free, home_hop_counts))
 
 
 def plan_on_idle_network(policy: PlacementPolicy, network: Network, demand: Demand) -> Steps[Plan]:
@@ -106,33 +123,6 @@ def measure_placement(network: Network, demand: Demand, placement: Placement) ->
         if index % 16 == 0:
             yield
     return Plan(placement, builder.build_footprint())
-
-
-def describe_qubit_shortage(demand: Demand, free_data_qubits: IntArray) -> str | None:
-    """Return why the parts of `demand` do not fit, or None. A processor that is out of service has -1 free."""
-    if demand.pinned_processors is not None:
-        for processor, qubit_count in zip(demand.pinned_processors, demand.qubit_counts, strict=True):
-            if not 0 <= processor < len(free_data_qubits):
-                return (
-                    f"pinned processor {processor} does not exist: the testbed has {len(free_data_qubits)} processors"
-                )
-            if free_data_qubits[processor] < 0:
-                return f"pinned processor {processor} is down or drained"
-            if qubit_count > free_data_qubits[processor]:
-                return f"pinned processor {processor} has {free_data_qubits[processor]} data qubits, not {qubit_count}"
-        return None
-    if np.count_nonzero(free_data_qubits >= max(demand.qubit_counts, default=0)) >= len(demand.qubit_counts):
-        return None
-    available = np.sort(free_data_qubits[free_data_qubits >= 0])[::-1].tolist()
-    if len(demand.qubit_counts) > len(available):
-        return f"the program needs {len(demand.qubit_counts)} processors, but {len(available)} are in service"
-    for rank, qubit_count in enumerate(sorted(demand.qubit_counts, reverse=True)):
-        if qubit_count > available[rank]:
-            return (
-                f"the program needs {rank + 1} processor(s) with at least {qubit_count} data qubits, but {rank} "
-                f"have that many and the next has {available[rank]}"
-            )
-    return None
 
 
 def _search_placements(policy: PlacementPolicy, request: PlacementRequest) -> Steps[Plan]:

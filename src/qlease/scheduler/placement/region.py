@@ -116,7 +116,7 @@ class _Neighborhoods:
 
     def __init__(self, network: Network) -> None:
         self._network = network
-        centers, links, covered = [], [], set[int]()
+        centers, links, covered, member_links = [], [], set[int](), set(network.member_links.tolist())
         for processor in np.flatnonzero(network.is_processor_available).tolist():
             if processor in covered:
                 continue
@@ -124,7 +124,9 @@ class _Neighborhoods:
             for _ in range(_CENTER_RADIUS):
                 members |= {end for member in members for end in network.neighbors[member]}
             covered |= members
-            if own_links := {link for member in members for link in network.testbed.neighbors[member].values()}:
+            if own_links := member_links & {
+                link for item in members for link in network.testbed.neighbors[item].values()
+            }:
                 centers.append(processor)
                 links.append(sorted(own_links))
         self.centers = np.array(centers, np.intp)
@@ -148,9 +150,6 @@ class _Neighborhoods:
         return means
 
 
-_get_neighborhoods = functools.lru_cache(4)(_Neighborhoods)
-
-
 def select_region(
     network: Network, part_count: int, fits: BoolArray, link_load: FloatArray, home_hop_counts: IntArray | None
 ) -> Region:
@@ -160,13 +159,15 @@ def select_region(
     neighborhood's `home_hop_counts` counts as `HOME_HOP_LOAD` more load. A region with too few that fit grows.
     """
     size = max(REGION_SIZE, min(4 * part_count, 96), part_count * 3 // 2)
-    if network.processor_count <= MAX_FULL_SEARCH_SIZE or not len((cover := _get_neighborhoods(network)).centers):
+    if network.processor_count <= MAX_FULL_SEARCH_SIZE or not len(
+        (cover := network.get_derived(_Neighborhoods)).centers
+    ):
         return get_whole_region(network)
     loads = cover.compute_loads(link_load)
     if home_hop_counts is not None:
         loads += HOME_HOP_LOAD * home_hop_counts[cover.centers]
     center = cover.centers.item(np.where(fits[cover.centers], loads, np.inf).argmin())
-    while size * 4 // 3 < network.processor_count:
+    while size * 4 // 3 < len(network.members):
         # Only small regions are worth their memory.
         region = cover.get_small_region(center) if size == REGION_SIZE else cover.build_region(center, size)
         if np.count_nonzero(fits[region.processors]) >= part_count:
@@ -175,6 +176,9 @@ def select_region(
     return get_whole_region(network)
 
 
-@functools.lru_cache(4)
 def get_whole_region(network: Network) -> Region:
-    return Region(network, np.arange(network.processor_count))
+    return network.get_derived(_build_whole_region)
+
+
+def _build_whole_region(network: Network) -> Region:
+    return Region(network, network.members)

@@ -8,7 +8,7 @@ import numpy as np
 
 from qlease.scheduler.admission.conditions import build_refusal
 from qlease.scheduler.performance.network import IntArray, Network
-from qlease.scheduler.placement.planner import describe_qubit_shortage
+from qlease.scheduler.placement.confinement import describe_qubit_shortage
 from qlease.scheduler.reservations.deadline_guard import DeadlineGuard
 from qlease.scheduler.reservations.deadline_schedule import DeadlineSchedule
 from qlease.scheduler.reservations.preemption import MIN_WAIT_S, TIME_SLICE_S

@@ -15,7 +15,8 @@ from qlease.scheduler.admission.batch_planner import BatchPlanner
 from qlease.scheduler.admission.quota_gate import QuotaGate
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.network import IntArray, Network
-from qlease.scheduler.placement.planner import Plan, Steps, describe_qubit_shortage, is_costly_to_plan, plan_program
+from qlease.scheduler.placement.confinement import describe_qubit_shortage
+from qlease.scheduler.placement.planner import Plan, Steps, is_costly_to_plan, plan_program
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.backfill import ReservationTable
 from qlease.scheduler.reservations.capacity import Capacity, check_data_qubits

@@ -12,8 +12,6 @@ from qlease.scheduler.performance.network import Network, compute_mean
 from qlease.scheduler.placement.planner import Plan
 from qlease.scheduler.reservations.program import TRANSITIONS, ScheduledProgram, State
 
-__all__ = ["ProgramTable", "ScheduledProgram"]
-
 # A program is short if it needs no longer than this on an idle testbed.
 SHORT_DURATION_S = 0.1
 
