@@ -15,8 +15,9 @@ from random import Random
 
 import msgspec
 
+from qlease.cluster.deployment.cost_model import compute_link_goodput
 from qlease.cluster.deployment.inventory import Host
-from qlease.cluster.deployment.planner import compute_default_goodput, plan_deployment
+from qlease.cluster.deployment.planner import plan_deployment
 from qlease.cluster.options import ClusterOptions
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.testbed import Testbed, TestbedSpec, build_grid_links
@@ -38,7 +39,7 @@ USER_COUNT = 300
 def plan_layout(processor_count):
     spec = TestbedSpec(processor_count=processor_count, links=build_grid_links(ROW_COUNT, processor_count // ROW_COUNT))
     hosts = [Host(f"host-{index}", 1, 4) for index in range(round(HOSTS_PER_PROCESSOR * processor_count))]
-    return plan_deployment(hosts, ClusterOptions(testbed=spec), compute_default_goodput(spec)).layout
+    return plan_deployment(hosts, ClusterOptions(testbed=spec), compute_link_goodput(spec)).layout
 
 
 def compile_programs(name, spec):

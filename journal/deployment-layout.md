@@ -73,3 +73,26 @@ One search replaced both allocations: size every role for a falling series of go
 The doctor used to print the worst worker's latency beside the tightest link's budget, while its verdict judged each worker by its own links. Figures and verdict now come from one
 record per worker, computed by the devices' `Pacing` and admission's `RouteModel`. Its CPU probe took the median of cold calls, which ranged from 50 to 437 ns over one
 set of hosts; the fastest of warm calls gave 44 to 129, with a median of 50.
+
+
+## After the kernel
+
+On 24 hosts the planner made equal coordinator groups. It reserved a spare only from 12 executors on, and then preferred a split by load that put two workers on one host. Its costs were those of one-hop
+programs on the old devices.
+
+| Change | Why |
+|---|---|
+| A role costs frames, plus a time per operation, swap and program | `pinned` has 5.9 pairs per operation, and `service` 3.5 times the programs of `adjacent` |
+| Frames reach their limit at 4,000 operations/s for every role | On one machine, a whole cluster took 2.2 cores at 5,600/s and 2.1 at 20,000/s. One constant replaced nine |
+| Hosts go one by one to the coordinator with the most load per core | Three shard leaders and the catalog's leader do not divide by five |
+| The search ignores a controller or a catalog replica that has its own host | No size relieves them, so every layout tied at their limit, and the first one won, with all hosts as full as they were |
+| Headroom 2 instead of 2.5 | A leader's frames are two thirds of its load, so more shards add connections and little relief |
+
+| `reference`, 24 hosts | Estimate | Measured |
+|---|---|---|
+| `adjacent` | 68,955, by the controller | 68,404 |
+| `pinned` | 7,924, by the links | 7,260; 8,427; 8,815 |
+| `mixed` | 51,113, by the links | Not at its peak. One machine makes 50,800 to 51,500 |
+
+**These are the runs that the costs were fitted to**, so they show no more than a consistent fit. The costs per swap and per small program come from one machine, doubled for those hosts.
+A regional controller is assumed to cost what the single one does for its share, and the backbone what that one does for the pinned routes that cross a border.

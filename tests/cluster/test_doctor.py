@@ -65,6 +65,7 @@ def test_goodput_follows_the_speed_of_the_cores(config):
         for factor in (2, 4)
     )
     assert slow.estimated_goodput == pytest.approx(2 * slower.estimated_goodput, abs=2) and "CPU" in slow.goodput_limit
+    assert slower.estimated_goodput == slower.goodput_by_workload["adjacent"] > slower.goodput_by_workload["service"]
 
 
 def test_worker_that_was_denied_real_time_priority_is_named(config):

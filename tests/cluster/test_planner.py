@@ -1,10 +1,12 @@
 import itertools
+import json
+from collections import Counter
 
 import pytest
 
 from qlease.cluster.config import AddressBook, list_node_names, read_config
 from qlease.cluster.deployment.capacity import assess_capacity
-from qlease.cluster.deployment.cost_model import MAX_UTILIZATION, Cost, compute_max_goodput
+from qlease.cluster.deployment.cost_model import MAX_UTILIZATION, TRAFFIC_BY_WORKLOAD, Cost, compute_max_goodput
 from qlease.cluster.deployment.disk_forecast import BYTES_PER_ARCHIVED_PROGRAM, forecast_disk, measure_storage_cost
 from qlease.cluster.deployment.files import replace_host, write_deployment
 from qlease.cluster.deployment.inventory import Host, load_inventory
@@ -76,7 +78,7 @@ def test_ample_one_core_hosts_run_one_node_each_with_the_default_settings():
     reference = build_plan(build_hosts(1000))
     layout, smaller = config.layout, reference.layout
     assert 320 > layout.worker_count > smaller.worker_count and layout.shard_count > smaller.shard_count > 1
-    assert layout.spare_count > 0 and reference.initial_running_limit is None
+    assert layout.spare_count > 0
     assert smaller.settings == Settings()
 
 
@@ -93,9 +95,45 @@ def test_more_hosts_never_lower_the_estimate_much_and_scarce_ones_limit_the_runn
     plans = [build_plan(hosts, goodput=76_000) for hosts in host_lists]
     estimates = [assess_capacity(*item, 76_000).estimated_goodput for item in zip(plans, host_lists, strict=True)]
     assert all(later > 0.95 * earlier for earlier, later in itertools.pairwise(estimates))
-    assert estimates[0] < 20_000 and estimates[-1] > 70_000
-    assert plans[0].initial_running_limit < plans[2].initial_running_limit < 200
-    assert plans[-1].initial_running_limit is None
+    assert estimates[0] < 20_000 and estimates[-1] > 65_000
+    assert plans[0].initial_running_limit < plans[2].initial_running_limit < plans[-1].initial_running_limit
+    assert build_plan(build_hosts(30), "small").initial_running_limit is None
+
+
+@pytest.mark.parametrize("goodput", [8_000, 50_000, 76_000])
+def test_24_hosts_get_four_executors_a_spare_and_a_host_for_each_shard_leader(goodput):
+    config = build_plan(build_hosts(24), goodput=goodput)
+    layout, nodes_by_host = config.layout, config.group_nodes_by_host()
+    assert len(counts := Counter(layout.processor_workers)) >= 4 and max(counts.values()) <= 32
+    assert layout.spare_count >= 1
+    leaders = [layout.rank_ledger_replicas(shard)[0] for shard in range(layout.shard_count)]
+    for name in (*layout.list_workers(), *layout.list_spares(), *leaders):
+        assert nodes_by_host[config.addresses[name].host] == [name]
+
+
+@pytest.mark.parametrize(("workload", "measured"), [("adjacent", [68_404]), ("pinned", [7_260, 8_427, 8_815])])
+def test_estimates_for_24_hosts_are_within_15_percent_of_the_measurements(workload, measured):
+    report = assess_capacity(build_plan(hosts := build_hosts(24), goodput=76_000), hosts, 76_000)
+    assert measured == pytest.approx([report.goodput_by_workload[workload]] * len(measured), rel=0.15)
+
+
+def test_small_programs_need_more_gateways_and_shards_for_the_same_goodput():
+    hosts, options = build_hosts(400), ClusterOptions(testbed=BUILT_IN_TESTBEDS["xlarge"])
+    adjacent, service = (
+        plan_deployment(hosts, options, 400_000, traffic=TRAFFIC_BY_WORKLOAD[name]) for name in ("adjacent", "service")
+    )
+    assert service.layout.gateway_count > 2 * adjacent.layout.gateway_count
+    assert adjacent.layout.shard_count < service.layout.shard_count < 40
+    for names in service.group_nodes_by_host().values():
+        assert len(names) == 1 or {"gateway", *DEVICE_ROLES}.isdisjoint(map(get_role, names))
+
+
+def test_plan_command_sizes_for_a_workload(tmp_path):
+    (path := tmp_path / "hosts.toml").write_text('hosts = ["a[1-24]"]')
+    arguments = ("--inventory", path, "--output", tmp_path / "plan", "--workload", "pinned", "--json")
+    output = json.loads(run_qlease("cluster", "plan", *arguments).stdout)
+    assert output["hosts_suffice"] and output["capacity"]["limit"] == "the links' rate"
+    assert output["capacity"]["estimated_goodput"] == output["capacity"]["goodput_by_workload"]["pinned"]
 
 
 def test_goodput_at_a_full_host_follows_from_the_costs():
@@ -122,7 +160,7 @@ def test_verdict_names_the_exhausted_resource():
         return assess_capacity(build_plan(hosts), hosts, 50_000).problems
 
     assert list_problems(build_hosts(5, 32)) == []
-    assert "limits goodput" in list_problems(build_hosts(15))[-1]
+    assert "limits goodput" in list_problems(build_hosts(10))[-1]
     assert "limits goodput" in list_problems(build_hosts(3))[-1]
     assert "GiB of memory" in list_problems([host._replace(memory_gib=0.2) for host in build_hosts(400)])[0]
 
@@ -196,7 +234,7 @@ def test_plan_keeps_secrets_private_and_running_nodes_see_a_replaced_host(tmp_pa
 
 def test_sixty_hosts_keep_their_goodput_without_one_coordinator():
     hosts = build_hosts(60)
-    config = build_plan(hosts, goodput=75_000)
-    assert assess_capacity(config, hosts, 75_000).failover_goodput >= 75_000
+    report = assess_capacity(config := build_plan(hosts, goodput=75_000), hosts, 75_000)
+    assert report.failover_goodput == report.estimated_goodput > 65_000
     rankings = map(config.layout.rank_ledger_replicas, range(20))
     assert len({tuple(map(get_coordinator, ranking[:2])) for ranking in rankings}) == 20

@@ -1,7 +1,7 @@
 """The commands that plan and run a deployment on several hosts."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
@@ -34,6 +34,9 @@ def plan_cluster(
         int | None,
         typer.Option("--goodput", min=1, metavar="N", help="Remote operations/s to size for [the links' peak]."),
     ] = None,
+    workload: Annotated[
+        Literal["adjacent", "mixed", "pinned", "service"], typer.Option("--workload", help="The traffic to size for.")
+    ] = "adjacent",
     coordinator_count: CoordinatorsOption = None,
     workers: WorkersOption = None,
     spare_count: SparesOption = None,
@@ -48,10 +51,11 @@ def plan_cluster(
     as_json: JsonOption = False,
 ) -> None:
     """Write the cluster file, credentials, systemd unit and Ansible playbooks, and say whether the hosts suffice."""
-    from qlease.cluster.deployment.capacity import assess_capacity
+    from qlease.cluster.deployment.capacity import assess_capacity, format_goodputs
+    from qlease.cluster.deployment.cost_model import TRAFFIC_BY_WORKLOAD, compute_link_goodput
     from qlease.cluster.deployment.files import write_deployment
     from qlease.cluster.deployment.inventory import load_inventory
-    from qlease.cluster.deployment.planner import compute_default_goodput, plan_deployment
+    from qlease.cluster.deployment.planner import plan_deployment
 
     options = build_cluster_options(
         "reference" if testbed is None else testbed,
@@ -68,9 +72,10 @@ def plan_cluster(
     )
     assert options.testbed is not None
     hosts = load_inventory(inventory_path)
-    target_goodput = goodput or compute_default_goodput(options.testbed)
-    config = plan_deployment(hosts, options, target_goodput, base_port)
-    report = assess_capacity(config, hosts, target_goodput)
+    traffic = TRAFFIC_BY_WORKLOAD[workload]
+    target_goodput = goodput or compute_link_goodput(options.testbed, traffic)
+    config = plan_deployment(hosts, options, target_goodput, base_port, traffic)
+    report = assess_capacity(config, hosts, target_goodput, traffic)
     write_deployment(config, output_directory)
     if as_json:
         fields = {"urls": config.list_urls(), "hosts": config.group_nodes_by_host(), "capacity": report}
@@ -84,8 +89,9 @@ def plan_cluster(
         ("Coordinators", f"{layout.coordinator_count}, each with {roles}, samplers: {layout.sampler_count}"),
         ("Workers", f"{layout.worker_count}, spares: {layout.spare_count}"),
         ("URLs", ",".join(config.list_urls()[: layout.coordinator_count])),
-        ("Goodput", f"about {report.estimated_goodput:,}/s, limited by {report.limit}"),
+        ("Goodput", f"about {report.estimated_goodput:,}/s of {workload}, limited by {report.limit}"),
         ("Failover", f"about {report.failover_goodput:,}/s without one coordinator"),
+        ("Workloads", format_goodputs(report.goodput_by_workload)),
         ("Target", f"{report.target_goodput:,}/s"),
         ("Disk", report.disk.describe() + ("" if report.disk.free_bytes is not None else _UNKNOWN_DISK_HINT)),
         ("Verdict", "the hosts do not suffice for the target" if report.problems else "the hosts suffice"),

@@ -136,6 +136,8 @@ def _print_measurements(report: "DoctorReport", hosts: dict[str, str]) -> None:
 
 
 def _print_verdict(report: "DoctorReport") -> None:
+    from qlease.cluster.deployment.capacity import format_goodputs
+
     print()
     if report.added_latency_ms is not None and report.latency_budget_ms is not None:
         latency = f"{report.added_latency_ms:.1f} ms at p99, of {report.latency_budget_ms:.1f} ms allowed"
@@ -146,6 +148,7 @@ def _print_verdict(report: "DoctorReport") -> None:
         print(f"Routes: the hosts allow {links}, and {longer}, of up to {routes.max_hop_count} hops.")
     if report.estimated_goodput is not None:
         print(f"Goodput: about {report.estimated_goodput:,} one-hop operations/s, limited by {report.goodput_limit}.")
+        print(f"Workloads: {format_goodputs(report.goodput_by_workload)}.")
     for warning in report.warnings:
         print(f"Warning: {warning}")
     print(f"The declared pair lifetime {'can' if report.can_meet_lifetime else 'cannot'} be met.")

@@ -7,10 +7,12 @@ import msgspec
 
 from qlease.cluster.config import ClusterConfig, list_replicas
 from qlease.cluster.deployment.cost_model import (
-    PEAK_LINK_UTILIZATION,
-    compute_link_rate,
-    estimate_failover_goodput,
-    find_host_limit,
+    ONE_HOP_TRAFFIC,
+    TRAFFIC_BY_WORKLOAD,
+    Traffic,
+    compute_link_goodput,
+    list_failover_limits,
+    list_host_limits,
 )
 from qlease.cluster.deployment.disk_forecast import DiskForecast, forecast_disk
 from qlease.cluster.deployment.inventory import Host
@@ -18,8 +20,8 @@ from qlease.protocol.layout import get_role
 from qlease.protocol.low_disk import compute_usable_bytes
 
 NODE_MEMORY_GIB: Final = {
-    "worker": 0.15,
-    "spare": 0.15,
+    "worker": 0.4,
+    "spare": 0.4,
     "ledger": 0.5,
     "relay": 0.05,
     "gateway": 0.3,
@@ -30,15 +32,16 @@ POOL_PROCESS_MEMORY_GIB: Final = 0.5
 
 
 class CapacityReport(msgspec.Struct, frozen=True):
-    """Goodput is in remote operations per second, of one-hop programs. The hosts suffice if there are no `problems`.
+    """Goodput is in remote operations/s of the planned workload. The hosts suffice if there are no `problems`.
 
     `limit` names what keeps `estimated_goodput` from being higher. `failover_goodput` is that without one coordinator.
-    `disk` is the forecast at `target_goodput`.
+    `goodput_by_workload` has the peak of each built-in workload, and `disk` is the forecast at `target_goodput`.
     """
 
     target_goodput: int
     estimated_goodput: int
     failover_goodput: int
+    goodput_by_workload: dict[str, int]
     limit: str
     busiest_host: str
     unused_host_count: int
@@ -46,7 +49,9 @@ class CapacityReport(msgspec.Struct, frozen=True):
     disk: DiskForecast
 
 
-def assess_capacity(config: ClusterConfig, hosts: Sequence[Host], target_goodput: float) -> CapacityReport:
+def assess_capacity(
+    config: ClusterConfig, hosts: Sequence[Host], target_goodput: float, traffic: Traffic = ONE_HOP_TRAFFIC
+) -> CapacityReport:
     nodes_by_host = config.group_nodes_by_host()
     problems: list[str] = []
     for host in hosts:
@@ -56,17 +61,18 @@ def assess_capacity(config: ClusterConfig, hosts: Sequence[Host], target_goodput
     disk_sizes = {host.name: round(host.disk_gib * 2**30) for host in hosts if host.disk_gib is not None}
     problems += _list_disk_problems(config, disk_sizes)[:5]
     core_counts = {host.name: host.core_count for host in hosts}
-    goodput, limit, busiest_host = estimate_goodput(config, core_counts)
+    goodput, limit, busiest_host = estimate_goodput(config, traffic, core_counts)
     if goodput < target_goodput * 0.999:
         problems.append(f"{limit} limits goodput to {goodput:,.0f}/s")
     unused_count = len(hosts) - len(nodes_by_host)
     node_hosts = {name: address.host for name, address in config.addresses.items()}
-    failover_goodput = min(estimate_failover_goodput(config.layout, node_hosts, core_counts), goodput)
+    failover_goodput = min(min(list_failover_limits(config.layout, traffic, node_hosts, core_counts)).goodput, goodput)
     disk = forecast_disk(config, disk_sizes, max(target_goodput, 1))
     return CapacityReport(
         round(target_goodput),
         round(goodput),
         round(failover_goodput),
+        {name: round(estimate_goodput(config, item, core_counts)[0]) for name, item in TRAFFIC_BY_WORKLOAD.items()},
         limit,
         busiest_host,
         unused_count,
@@ -75,15 +81,22 @@ def assess_capacity(config: ClusterConfig, hosts: Sequence[Host], target_goodput
     )
 
 
-def estimate_goodput(config: ClusterConfig, core_counts: dict[str, int], speed: float = 1.0) -> tuple[float, str, str]:
+def estimate_goodput(
+    config: ClusterConfig, traffic: Traffic, core_counts: dict[str, int], speed: float = 1.0
+) -> tuple[float, str, str]:
     """Return the peak goodput, what limits it, and the busiest host. `speed` scales the model's cores."""
     node_hosts = {name: address.host for name, address in config.addresses.items()}
-    goodput, host = find_host_limit(config.layout, node_hosts, core_counts)
-    link_goodput = PEAK_LINK_UTILIZATION * compute_link_rate(config.layout.testbed)
+    goodput, host = min(list_host_limits(config.layout, traffic, node_hosts, core_counts))
+    link_goodput = compute_link_goodput(config.layout.testbed, traffic)
     if link_goodput <= goodput * speed:
         return link_goodput, "the links' rate", host
-    roles = ", ".join(sorted(set(map(get_role, config.group_nodes_by_host()[host]))))
+    names = config.group_nodes_by_host()[host]
+    roles = ", ".join(names if len(names) == 1 else sorted(set(map(get_role, names))))
     return goodput * speed, f"the CPU of {host} ({roles})", host
+
+
+def format_goodputs(goodput_by_workload: dict[str, int]) -> str:
+    return ", ".join(f"{name} {goodput:,}/s" for name, goodput in goodput_by_workload.items())
 
 
 def _list_disk_problems(config: ClusterConfig, disk_sizes: dict[str, int]) -> list[str]:

@@ -1,7 +1,7 @@
 """The CPU time of each role as a function of goodput, and the goodput at which the first host or event loop is full.
 
-The figures are shares of a one-core host, its kernel included, under `adjacent` with TLS; see
-journal/deployment-layout.md. Nodes batch more as load rises, so the cost of frames stops growing at a limit.
+The figures are shares of a one-core host with TLS, its kernel and its network tunnel included. See
+journal/deployment-layout.md.
 """
 
 import collections
@@ -16,41 +16,73 @@ from qlease.protocol.layout import Layout, get_coordinator, get_role, get_worker
 REFERENCE_ITERATION_NS: Final = 50.0
 # Above this, a host stalls for so long that programs roll back.
 MAX_UTILIZATION: Final = 0.88
-# The share of the links' pairs that one-hop programs consume at their peak.
-PEAK_LINK_UTILIZATION: Final = 0.85
 # With this many running programs per link, goodput is half of the links' rate.
 HALF_RATE_PROGRAMS_PER_LINK: Final = 0.33
 # The roles whose work runs in child processes, and so on any number of cores.
 POOLED_ROLES: Final = ("gateway", "sampler")
+# A node that handles more remote operations per second puts more into each frame, and sends no more frames.
+MAX_UNBATCHED_GOODPUT: Final = 4000
+# The mean length of a pinned route.
+PINNED_HOP_COUNT: Final = 5.9
+
+
+class Traffic(NamedTuple):
+    """What the costs of a workload depend on. `pinned_share` of its remote operations have `PINNED_HOP_COUNT` hops.
+
+    At its peak it consumes `link_utilization` of the pairs that the links can make.
+    """
+
+    pairs_per_operation: float
+    operations_per_program: float
+    pinned_share: float
+    link_utilization: float
+
+
+TRAFFIC_BY_WORKLOAD: Final = {
+    "adjacent": Traffic(1, 1400, 0, 0.85),
+    "mixed": Traffic(1.46, 1400, 0.08, 0.83),
+    "pinned": Traffic(PINNED_HOP_COUNT, 1400, 1, 0.52),
+    "service": Traffic(1.43, 395, 0.08, 0.83),
+}
+ONE_HOP_TRAFFIC: Final = TRAFFIC_BY_WORKLOAD["adjacent"]
 
 
 class Cost(NamedTuple):
-    """Core seconds per remote operation, for itself and for frames, and the cores at which the latter stop growing."""
+    """A node's core seconds per remote operation of the cluster, for work and for frames, and the latter's limit."""
 
     operation_s: float
     frame_s: float = 0.0
     max_frame_cores: float = 0.0
 
-    def scale_share(self, share: float) -> "Cost":
-        """Return the cost per operation of the cluster, for a node that handles `share` of them."""
-        return Cost(self.operation_s * share, self.frame_s * share, self.max_frame_cores)
-
     def compute_cores(self, goodput: float) -> float:
         return goodput * self.operation_s + min(goodput * self.frame_s, self.max_frame_cores)
 
 
-CONTROLLER_COST: Final = Cost(8e-6, 40e-6, 0.1)
-# Over all executors. The limit is per executor.
-EXECUTOR_COST: Final = Cost(8e-6, 200e-6, 0.12)
-# Over all relays. The limit is per executor.
-RELAY_COST: Final = Cost(1e-6, 50e-6, 0.03)
-LEADER_COST: Final = Cost(22e-6, 150e-6, 0.4)
-# A shard with little load writes its entries more often, so a follower's cost hardly falls with more shards.
-FOLLOWER_COST: Final = Cost(5e-6, 120e-6, 0.12)
-CATALOG_LEADER_COST: Final = Cost(2.5e-6, 8e-6, 0.2)
-CATALOG_FOLLOWER_COST: Final = Cost(1.5e-6)
-GATEWAY_COST: Final = Cost(28e-6)
-SAMPLER_COST: Final = Cost(11e-6)
+class RoleCost(NamedTuple):
+    """The cores for a busy node's frames and timers, and core seconds per remote operation, swap and program."""
+
+    frame_cores: float
+    operation_s: float = 0.0
+    swap_s: float = 0.0
+    program_s: float = 0.0
+
+    def estimate_node_cost(self, traffic: Traffic, share: float = 1.0) -> Cost:
+        """Return the cost of a node that handles `share` of `traffic`."""
+        swap_count = traffic.pairs_per_operation - 1
+        operation_s = self.operation_s + self.swap_s * swap_count + self.program_s / traffic.operations_per_program
+        return Cost(operation_s * share, self.frame_cores / MAX_UNBATCHED_GOODPUT * share, self.frame_cores)
+
+
+CONTROLLER_COST: Final = RoleCost(0.22, 9e-6, 6e-6, 0.8e-3)
+EXECUTOR_COST: Final = RoleCost(0.2, 10e-6, 4e-6, 2e-3)
+# `frame_cores` is per executor that the relay serves.
+RELAY_COST: Final = RoleCost(0.15, 3e-6, 2e-6)
+LEADER_COST: Final = RoleCost(0.42, 10e-6, 2e-6, 4e-3)
+FOLLOWER_COST: Final = RoleCost(0.12, 1.5e-6, 0.4e-6, 1.2e-3)
+CATALOG_LEADER_COST: Final = RoleCost(0.28, program_s=2.2e-3)
+CATALOG_FOLLOWER_COST: Final = RoleCost(0.06, program_s=0.3e-3)
+GATEWAY_COST: Final = RoleCost(0.05, 5e-6, program_s=24e-3)
+SAMPLER_COST: Final = RoleCost(0.02, 1.2e-6, program_s=10e-3)
 
 
 class HostLimit(NamedTuple):
@@ -63,34 +95,41 @@ def compute_link_rate(spec: TestbedSpec) -> float:
     return sum(SECOND / link.mean_generation_ns for link in Testbed(spec).links)
 
 
-def estimate_node_costs(layout: Layout, lost_coordinator: int | None = None) -> dict[str, Cost]:
-    """Return each node's cost per remote operation of the cluster, while all but `lost_coordinator` serve."""
-    costs = _estimate_worker_costs(layout) | dict.fromkeys(layout.list_spares(), Cost(0))
-    return costs | estimate_coordinator_costs(layout, lost_coordinator)
+def compute_link_goodput(spec: TestbedSpec, traffic: Traffic = ONE_HOP_TRAFFIC) -> float:
+    """Return the peak goodput on hosts that are never the limit."""
+    return traffic.link_utilization * compute_link_rate(spec) / traffic.pairs_per_operation
 
 
-def estimate_coordinator_costs(layout: Layout, lost_coordinator: int | None) -> dict[str, Cost]:
+def estimate_node_costs(layout: Layout, traffic: Traffic, lost_coordinator: int | None = None) -> dict[str, Cost]:
+    """Return each node's cost while all but `lost_coordinator` serve."""
+    costs = _estimate_worker_costs(layout, traffic) | dict.fromkeys(layout.list_spares(), Cost(0))
+    return costs | estimate_coordinator_costs(layout, traffic, lost_coordinator)
+
+
+def estimate_coordinator_costs(layout: Layout, traffic: Traffic, lost_coordinator: int | None) -> dict[str, Cost]:
     """Return the costs of the coordinators' nodes. The first live replica of each group leads it."""
 
     def list_live_nodes(names: Iterable[str]) -> list[str]:
         return [name for name in names if get_coordinator(name) != lost_coordinator]
 
-    costs = {}
+    def add_group(ranking: Iterable[str], leader_cost: RoleCost, follower_cost: RoleCost, share: float) -> None:
+        leader, *followers = list_live_nodes(ranking)
+        costs[leader] = leader_cost.estimate_node_cost(traffic, share)
+        costs.update(dict.fromkeys(followers, follower_cost.estimate_node_cost(traffic, share)))
+
+    costs: dict[str, Cost] = {}
     for shard in range(layout.shard_count):
-        leader, *followers = list_live_nodes(layout.rank_ledger_replicas(shard))
-        costs[leader] = LEADER_COST.scale_share(1 / layout.shard_count)
-        costs |= dict.fromkeys(followers, FOLLOWER_COST.scale_share(1 / layout.shard_count))
+        add_group(layout.rank_ledger_replicas(shard), LEADER_COST, FOLLOWER_COST, 1 / layout.shard_count)
     *others, preferred = layout.list_catalog_replicas()
-    leader, *followers = list_live_nodes([preferred, *others])
-    costs |= dict.fromkeys(followers, CATALOG_FOLLOWER_COST) | {leader: CATALOG_LEADER_COST}
+    add_group([preferred, *others], CATALOG_LEADER_COST, CATALOG_FOLLOWER_COST, 1)
     relays = list_live_nodes(layout.list_relays())
-    frame_cores = RELAY_COST.max_frame_cores * len(set(layout.processor_workers)) / len(relays)
+    frame_cores = RELAY_COST.frame_cores * len(set(layout.processor_workers)) / len(relays)
     for names, cost in (
-        (relays, RELAY_COST._replace(max_frame_cores=frame_cores)),
+        (relays, RELAY_COST._replace(frame_cores=frame_cores)),
         (list_live_nodes(layout.list_gateways()), GATEWAY_COST),
         (list_live_nodes(layout.list_samplers()), SAMPLER_COST),
     ):
-        costs |= dict.fromkeys(names, cost.scale_share(1 / len(names)))
+        costs |= dict.fromkeys(names, cost.estimate_node_cost(traffic, 1 / len(names)))
     return costs
 
 
@@ -105,40 +144,53 @@ def compute_max_goodput(costs: Iterable[Cost], core_count: float) -> float:
     return free_cores / total_s if total_s > 0 else float("inf")
 
 
-def find_host_limit(
-    layout: Layout, node_hosts: Mapping[str, str], core_counts: Mapping[str, float], lost_coordinator: int | None = None
-) -> HostLimit:
-    """Return the host that is full first, and the goodput then. An event loop cannot use a second core."""
+def list_host_limits(
+    layout: Layout,
+    traffic: Traffic,
+    node_hosts: Mapping[str, str],
+    core_counts: Mapping[str, float],
+    lost_coordinator: int | None = None,
+) -> list[HostLimit]:
+    """Return the goodput at which each host is full, and each event loop, which cannot use a second core."""
     host_costs, limits = collections.defaultdict(list), []
-    for name, cost in estimate_node_costs(layout, lost_coordinator).items():
+    for name, cost in estimate_node_costs(layout, traffic, lost_coordinator).items():
         host_costs[node_hosts[name]].append(cost)
         if get_role(name) not in POOLED_ROLES:
             limits.append(HostLimit(compute_max_goodput([cost], 1), node_hosts[name]))
     limits += (HostLimit(compute_max_goodput(costs, core_counts[host]), host) for host, costs in host_costs.items())
-    return min(limits)
+    return limits
 
 
-def estimate_failover_goodput(layout: Layout, node_hosts: Mapping[str, str], core_counts: Mapping[str, float]) -> float:
-    """Return the goodput at which the first host is full, after the worst loss of one coordinator."""
-    return min(
-        find_host_limit(layout, node_hosts, core_counts, lost) for lost in range(layout.coordinator_count)
-    ).goodput
+def list_failover_limits(
+    layout: Layout, traffic: Traffic, node_hosts: Mapping[str, str], core_counts: Mapping[str, float]
+) -> list[HostLimit]:
+    """Return the limits of `list_host_limits` after the loss of each coordinator."""
+    return [
+        limit
+        for lost in range(layout.coordinator_count)
+        for limit in list_host_limits(layout, traffic, node_hosts, core_counts, lost)
+    ]
 
 
 def estimate_program_limit(spec: TestbedSpec, goodput: float) -> int | None:
-    """Return how many running programs make `goodput`, or None if the links limit goodput first."""
-    link_rate = compute_link_rate(spec)
-    if goodput >= PEAK_LINK_UTILIZATION * link_rate:
+    """Return how many running one-hop programs make `goodput`, or None if the links limit goodput first."""
+    if goodput >= compute_link_goodput(spec):
         return None
-    return max(round(HALF_RATE_PROGRAMS_PER_LINK * len(spec.links) * goodput / (link_rate - goodput)), 2)
+    return max(round(HALF_RATE_PROGRAMS_PER_LINK * len(spec.links) * goodput / (compute_link_rate(spec) - goodput)), 2)
 
 
-def _estimate_worker_costs(layout: Layout) -> dict[str, Cost]:
-    counts = collections.Counter(layout.processor_workers)
-    costs = [EXECUTOR_COST.scale_share(counts[index] / counts.total()) for index in range(layout.worker_count)]
-    costs[layout.controller] = (
-        Cost(*map(sum, zip(CONTROLLER_COST, costs[layout.controller], strict=True)))
-        if counts[layout.controller]
-        else CONTROLLER_COST
-    )
-    return {get_worker_name(index): cost for index, cost in enumerate(costs)}
+def _estimate_worker_costs(layout: Layout, traffic: Traffic) -> dict[str, Cost]:
+    """A controller has its links' share of the traffic. The backbone has the pinned routes that leave a region."""
+    costs: dict[int, list[Cost]] = {index: [Cost(0)] for index in range(layout.worker_count)}
+    for index, count in collections.Counter(layout.processor_workers).items():
+        costs[index].append(EXECUTOR_COST.estimate_node_cost(traffic, count / len(layout.processor_workers)))
+    link_counts = collections.Counter(layout.generator_workers)
+    if layout.regional_controllers:
+        crossing_share = 1 - (1 - link_counts.pop(layout.controller, 0) / len(layout.link_workers)) ** PINNED_HOP_COUNT
+        pinned_traffic = TRAFFIC_BY_WORKLOAD["pinned"]
+        costs[layout.controller].append(
+            CONTROLLER_COST.estimate_node_cost(pinned_traffic, traffic.pinned_share * crossing_share)
+        )
+    for index, count in link_counts.items():
+        costs[index].append(CONTROLLER_COST.estimate_node_cost(traffic, count / link_counts.total()))
+    return {get_worker_name(index): Cost(*map(sum, zip(*items, strict=True))) for index, items in costs.items()}

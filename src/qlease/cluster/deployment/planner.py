@@ -5,6 +5,7 @@ the hosts by `cost_model`. A host serves at most one coordinator, so two replica
 """
 
 import collections
+import functools
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, Final, NamedTuple
@@ -15,7 +16,7 @@ from numpy.typing import NDArray
 
 from qlease.cluster.config import Address, ClusterConfig, list_node_names
 from qlease.cluster.deployment import cost_model
-from qlease.cluster.deployment.cost_model import Cost, compute_max_goodput, estimate_node_costs, find_host_limit
+from qlease.cluster.deployment.cost_model import ONE_HOP_TRAFFIC, HostLimit, RoleCost, Traffic
 from qlease.cluster.deployment.inventory import Host
 from qlease.cluster.options import (
     COORDINATOR_COUNTS,
@@ -26,14 +27,14 @@ from qlease.cluster.options import (
 )
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import TestbedSpec
-from qlease.protocol.layout import Layout, get_coordinator, get_role
+from qlease.protocol.layout import Layout, get_coordinator, get_role, get_worker_name
 from qlease.protocol.versions import MAX_PROTOCOL_VERSION
 
 DEFAULT_BASE_PORT: Final = 7400
 MAX_PORT: Final = 16383
 MAX_POOL_SIZE: Final = 4
 # Hosts permitting, every role is sized for this many times the target: for slow hosts, long routes and failures.
-MAX_HEADROOM: Final = 2.5
+MAX_HEADROOM: Final = 2
 SIZING_STEP: Final = 0.9
 SIZING_STEP_COUNT: Final = 50
 # The busiest worker's load, relative to the mean.
@@ -45,6 +46,10 @@ FAILOVER_WEIGHT: Final = 0.5
 WORKERS_PER_SPARE: Final = 12
 # The failure of an executor rolls back the programs on this many processors.
 MAX_EXECUTOR_PROCESSOR_COUNT: Final = 24
+# Each executor costs itself and the relays frames, so that limit yields on fewer cores than this for each.
+MIN_CORES_PER_EXECUTOR: Final = 5
+# Workers and spares share no host with a coordinator, if that leaves each coordinator this many cores.
+MIN_COORDINATOR_CORE_COUNT: Final = 2
 
 
 class _Candidate(NamedTuple):
@@ -59,21 +64,22 @@ class _Candidate(NamedTuple):
     groups: list[list[Host]]
 
 
-def compute_default_goodput(spec: TestbedSpec) -> float:
-    return cost_model.PEAK_LINK_UTILIZATION * cost_model.compute_link_rate(spec)
-
-
 def plan_deployment(
-    hosts: Sequence[Host], options: ClusterOptions, target_goodput: float, base_port: int = DEFAULT_BASE_PORT
+    hosts: Sequence[Host],
+    options: ClusterOptions,
+    target_goodput: float,
+    base_port: int = DEFAULT_BASE_PORT,
+    traffic: Traffic = ONE_HOP_TRAFFIC,
 ) -> ClusterConfig:
     """Return the configuration of a deployment, without credentials. Sizes in `options` override the planner's."""
-    spec, core_counts = options.testbed or TestbedSpec(), {host.name: host.core_count for host in hosts}
-    _, demand, layout, groups = _choose_candidate(hosts, options, spec, max(target_goodput, 1))
-    spare_count = options.resolve_spare_count(_count_spares(_assign_hosts(layout, hosts, groups, demand), core_counts))
+    planner = _Planner(hosts, options, traffic)
+    _, demand, layout, groups = planner.choose_candidate(max(target_goodput, 1))
+    spare_count = _count_spares(planner.assign_hosts(layout, groups, demand), planner.core_counts)
+    spare_count = options.resolve_spare_count(spare_count)
     layout = msgspec.structs.replace(layout, spare_count=spare_count, protocol_version=MAX_PROTOCOL_VERSION)
-    assignment = _assign_hosts(layout, hosts, groups, demand)
+    assignment = planner.assign_hosts(layout, groups, demand)
     pool_size = min(MAX_POOL_SIZE, *(host.core_count for group in groups for host in group))
-    goodput = find_host_limit(layout, assignment, core_counts).goodput
+    limit = min(cost_model.list_host_limits(layout, ONE_HOP_TRAFFIC, assignment, planner.core_counts))
     return ClusterConfig(
         is_local=False,
         use_tls=options.use_tls is not False,
@@ -83,91 +89,144 @@ def plan_deployment(
         sampler_process_count=math.ceil((options.sampler_process_count or pool_size) / layout.sampler_count),
         layout=layout,
         addresses=_assign_ports({name: assignment[name] for name in list_node_names(layout)}, base_port),
-        initial_running_limit=cost_model.estimate_program_limit(spec, goodput),
+        initial_running_limit=cost_model.estimate_program_limit(layout.testbed, limit.goodput),
     )
 
 
-def _choose_candidate(hosts: Sequence[Host], options: ClusterOptions, spec: TestbedSpec, target: float) -> _Candidate:
-    best = None
-    for candidate in _iterate_candidates(hosts, options, spec, target):
-        # No later candidate is sized for more than this one.
-        if best is not None and best.goodput >= candidate.demand:
-            break
-        if best is None or candidate.goodput > best.goodput:
-            best = candidate
-    assert best is not None
-    return best
+class _Planner:
+    def __init__(self, hosts: Sequence[Host], options: ClusterOptions, traffic: Traffic) -> None:
+        self.core_counts = {host.name: host.core_count for host in hosts}
+        self._hosts, self._options, self._traffic = hosts, options, traffic
+        self._spec = options.testbed or TestbedSpec()
+        self._coordinator_count = _choose_coordinator_count(hosts, options)
+        self._assign_workers = functools.cache(functools.partial(assign_workers, self._spec))
+
+    def choose_candidate(self, target_goodput: float) -> _Candidate:
+        best = None
+        for step in range(SIZING_STEP_COUNT):
+            demand = MAX_HEADROOM * target_goodput * SIZING_STEP**step
+            if best is not None and best.goodput >= demand:
+                break
+            layout = self._size_roles(demand)
+            for groups in self._iterate_host_groups(layout, demand):
+                goodput = self._estimate_goodput(layout, self.assign_hosts(layout, groups, demand), demand)
+                if best is None or goodput > best.goodput:
+                    best = _Candidate(goodput, demand, layout, groups)
+        assert best is not None
+        return best
+
+    def assign_hosts(self, layout: Layout, groups: list[list[Host]], demand: float) -> dict[str, str]:
+        """Put each node, heaviest first, on the host whose load is then the least. Workers and spares come last.
+
+        Loads include the worst loss of one coordinator, so a leader's successor gets a host with room for leading.
+        """
+        cores = self._tabulate_cores(layout, demand)
+        names: dict[int | None, list[str]] = collections.defaultdict(list)
+        for name in sorted(cores, key=lambda name: (get_role(name) == "spare", -_weigh_loads(cores[name]))):
+            names[get_coordinator(name)].append(name)
+        worker_hosts = [host for host in self._hosts if host.coordinator is None] or self._hosts
+        assignment, host_loads = {}, {host.name: np.zeros(layout.coordinator_count + 1) for host in self._hosts}
+        for coordinator, candidates in (*enumerate(groups), (None, worker_hosts)):
+            loads = np.array([host_loads[host.name] for host in candidates])
+            core_counts = np.array([[host.core_count] for host in candidates])
+            for name in names[coordinator]:
+                new_loads = loads + cores[name] / core_counts
+                index = int(_weigh_loads(new_loads).argmin())
+                assignment[name] = candidates[index].name
+                loads[index] = host_loads[assignment[name]] = new_loads[index]
+        return assignment
+
+    def _estimate_goodput(self, layout: Layout, assignment: Mapping[str, str], demand: float) -> float:
+        """No size relieves a controller or a catalog replica on a host of its own, so their limits are left out."""
+        controllers = map(get_worker_name, (layout.controller, *layout.regional_controllers))
+        node_counts = collections.Counter(assignment.values())
+        fixed_hosts = {assignment[name] for name in (*controllers, *layout.list_catalog_replicas())}
+        fixed_hosts = {host for host in fixed_hosts if node_counts[host] == 1}
+
+        def find_limit(limits: list[HostLimit]) -> float:
+            return min([demand, *(goodput for goodput, host in limits if host not in fixed_hosts)])
+
+        arguments = (layout, self._traffic, assignment, self.core_counts)
+        goodput = find_limit(cost_model.list_host_limits(*arguments))
+        return goodput + FAILOVER_WEIGHT * (find_limit(cost_model.list_failover_limits(*arguments)) - goodput)
+
+    def _size_roles(self, demand: float) -> Layout:
+        """Return a layout whose every node sustains `demand`."""
+        spec, options, count = self._spec, self._options, self._coordinator_count
+        workers = self._assign_workers(options.worker_count or self._count_workers(demand))
+        relay_cost = cost_model.RELAY_COST._replace(
+            frame_cores=cost_model.RELAY_COST.frame_cores * len(set(workers[0]))
+        )
+        relay_cores = relay_cost.estimate_node_cost(self._traffic).compute_cores(demand)
+        pool_size = min(MAX_POOL_SIZE, *self.core_counts.values())
+        return Layout(
+            spec,
+            *workers,
+            count,
+            shard_count=options.shard_count or self._count_nodes(cost_model.LEADER_COST, demand),
+            gateway_count=options.gateway_count
+            or self._count_nodes(cost_model.GATEWAY_COST, demand / count, pool_size),
+            relay_count=options.relay_count or math.ceil(relay_cores / RELAY_UTILIZATION / count),
+            sampler_count=self._count_nodes(cost_model.SAMPLER_COST, demand / count, pool_size),
+            settings=options.resolve_settings(build_default_settings(spec)),
+        )
+
+    def _count_nodes(self, cost: RoleCost, demand: float, core_count: int = 1) -> int:
+        return math.ceil(demand / cost_model.compute_max_goodput([cost.estimate_node_cost(self._traffic)], core_count))
+
+    def _count_workers(self, demand: float) -> int:
+        """Return the controllers that the testbed needs, and equally many executors for each region."""
+        regional_count = len(set(self._assign_workers(PER_DEVICE)[1]) - {0})
+        isolating_count = min(
+            math.ceil(self._spec.processor_count / MAX_EXECUTOR_PROCESSOR_COUNT),
+            sum(self.core_counts.values()) // MIN_CORES_PER_EXECUTOR,
+        )
+        executor_count = max(self._count_nodes(cost_model.EXECUTOR_COST, demand * WORKER_IMBALANCE), isolating_count)
+        region_count = max(regional_count, 1)
+        return 1 + regional_count + math.ceil(executor_count / region_count) * region_count
+
+    def _iterate_host_groups(self, layout: Layout, demand: float) -> Iterator[list[list[Host]]]:
+        """Yield each coordinator's hosts: with a core left for every worker and spare, then in proportion to load."""
+        hosts, count = self._hosts, layout.coordinator_count
+        if any(host.coordinator is not None for host in hosts):
+            yield [[host for host in hosts if host.coordinator == index] for index in range(count)]
+            return
+        loads: dict[int | None, list[float]] = collections.defaultdict(list)
+        for name, cores in self._tabulate_cores(layout, demand).items():
+            loads[get_coordinator(name)].append(_weigh_loads(cores))
+        coordinator_loads = [loads[index] for index in range(count)]
+        spare_count = self._options.resolve_spare_count(math.ceil(layout.worker_count / WORKERS_PER_SPARE))
+        mean_core_count = sum(self.core_counts.values()) / len(hosts)
+        host_count = len(hosts) - math.ceil((layout.worker_count + spare_count) / mean_core_count)
+        yield _divide_hosts(hosts, max(host_count, count), coordinator_loads)
+        min_core_count = 1 if self._options.worker_count == PER_DEVICE else MIN_COORDINATOR_CORE_COUNT
+        if host_count < count or host_count * mean_core_count < min_core_count * count:
+            host_count = round(len(hosts) * (1 - sum(loads[None]) / sum(map(sum, loads.values()))))
+            yield _divide_hosts(hosts, max(host_count, count), coordinator_loads)
+
+    def _tabulate_cores(self, layout: Layout, demand: float) -> dict[str, NDArray[np.float64]]:
+        """Return each node's cores at `demand`: by the coordinator that is lost, and last with none lost."""
+        count, costs = layout.coordinator_count, cost_model.estimate_node_costs(layout, self._traffic)
+        cores = {name: np.full(count + 1, cost.compute_cores(demand)) for name, cost in costs.items()}
+        for lost in range(count):
+            for name, cost in cost_model.estimate_coordinator_costs(layout, self._traffic, lost).items():
+                cores[name][lost] = cost.compute_cores(demand)
+        return cores | dict.fromkeys(layout.list_spares(), max(map(cores.__getitem__, layout.list_workers()), key=max))
 
 
-def _iterate_candidates(
-    hosts: Sequence[Host], options: ClusterOptions, spec: TestbedSpec, target: float
-) -> Iterator[_Candidate]:
-    coordinator_count = _choose_coordinator_count(hosts, options)
-    core_counts = {host.name: host.core_count for host in hosts}
-    settings = options.resolve_settings(build_default_settings(spec))
-    for step in range(SIZING_STEP_COUNT):
-        demand = MAX_HEADROOM * target * SIZING_STEP**step
-        layout = _size_roles(spec, options, coordinator_count, demand, min(core_counts.values()))
-        layout = msgspec.structs.replace(layout, settings=settings)
-        for groups in _iterate_host_groups(hosts, layout, options, demand):
-            assignment = _assign_hosts(layout, hosts, groups, demand)
-            goodput = min(find_host_limit(layout, assignment, core_counts).goodput, demand)
-            failover_goodput = min(cost_model.estimate_failover_goodput(layout, assignment, core_counts), demand)
-            yield _Candidate(goodput + FAILOVER_WEIGHT * (failover_goodput - goodput), demand, layout, groups)
+def _divide_hosts(hosts: Sequence[Host], host_count: int, node_loads: list[list[float]]) -> list[list[Host]]:
+    """Give each of the `host_count` largest hosts to the coordinator with the most load per core.
 
-
-def _size_roles(
-    spec: TestbedSpec, options: ClusterOptions, coordinator_count: int, demand: float, core_count: int
-) -> Layout:
-    """Return a layout whose every node sustains `demand`."""
-
-    def count_nodes(cost: Cost, cores: float = 1) -> int:
-        return math.ceil(demand / compute_max_goodput([cost], cores))
-
-    if options.worker_count == PER_DEVICE:
-        processor_workers, link_workers = assign_workers(spec, PER_DEVICE)
-    else:
-        needed_count = count_nodes(cost_model.EXECUTOR_COST.scale_share(WORKER_IMBALANCE))
-        needed_count = max(needed_count, math.ceil(spec.processor_count / MAX_EXECUTOR_PROCESSOR_COUNT))
-        processor_workers, link_workers = assign_workers(spec, options.worker_count or 1 + needed_count)
-    sender_count = len(set(processor_workers))
-    relay_cost = cost_model.RELAY_COST
-    relay_cost = relay_cost._replace(max_frame_cores=relay_cost.max_frame_cores * sender_count)
-    pool_cores = min(core_count, MAX_POOL_SIZE) * coordinator_count
-    return Layout(
-        spec,
-        processor_workers,
-        link_workers,
-        coordinator_count,
-        shard_count=options.shard_count or count_nodes(cost_model.LEADER_COST),
-        gateway_count=options.gateway_count or count_nodes(cost_model.GATEWAY_COST, pool_cores),
-        relay_count=options.relay_count
-        or math.ceil(relay_cost.compute_cores(demand) / RELAY_UTILIZATION / coordinator_count),
-        sampler_count=count_nodes(cost_model.SAMPLER_COST, pool_cores),
-    )
-
-
-def _iterate_host_groups(
-    hosts: Sequence[Host], layout: Layout, options: ClusterOptions, demand: float
-) -> Iterator[list[list[Host]]]:
-    """Yield each coordinator's hosts: first with a core left for every worker and spare, then in proportion to load."""
-    count = layout.coordinator_count
-    if any(host.coordinator is not None for host in hosts):
-        yield [[host for host in hosts if host.coordinator == index] for index in range(count)]
-        return
-    ordered = sorted(hosts, key=lambda host: -host.core_count)
-    mean_core_count = sum(host.core_count for host in hosts) / len(hosts)
-    cores = {name: cost.compute_cores(demand) for name, cost in estimate_node_costs(layout).items()}
-    coordinator_cores = [value for name, value in cores.items() if get_coordinator(name) is not None]
-    max_size = min(math.ceil(len(coordinator_cores) / count / mean_core_count), len(hosts) // count)
-    spare_count = options.resolve_spare_count(len(set(layout.processor_workers)) // WORKERS_PER_SPARE)
-    sizes = (
-        (len(hosts) - math.ceil((layout.worker_count + spare_count) / mean_core_count)) // count,
-        round(len(hosts) * sum(coordinator_cores) / sum(cores.values()) / count),
-    )
-    is_exclusive = options.worker_count == PER_DEVICE and sizes[0] > 0
-    for size in dict.fromkeys(max(min(size, max_size), 1) for size in sizes[: 1 if is_exclusive else 2]):
-        yield [ordered[index : size * count : count] for index in range(count)]
+    `node_loads` has the cores of each coordinator's nodes. One that has a core for each node gets no further host.
+    """
+    groups: list[list[Host]] = [[] for _ in node_loads]
+    core_counts, totals = [0] * len(groups), list(map(sum, node_loads))
+    for host in sorted(hosts, key=lambda host: -host.core_count)[:host_count]:
+        if indexes := [index for index, loads in enumerate(node_loads) if core_counts[index] < len(loads)]:
+            index = min(indexes, key=lambda index: (core_counts[index] / totals[index], -totals[index]))
+            groups[index].append(host)
+            core_counts[index] += host.core_count
+    return groups
 
 
 def _count_idle_cores(assignment: Mapping[str, str], core_counts: Mapping[str, int]) -> int:
@@ -182,40 +241,8 @@ def _count_spares(assignment: Mapping[str, str], core_counts: Mapping[str, int])
     return min(max(*worker_counts.values(), math.ceil(worker_counts.total() / WORKERS_PER_SPARE)), idle_core_count)
 
 
-def _assign_hosts(layout: Layout, hosts: Sequence[Host], groups: list[list[Host]], demand: float) -> dict[str, str]:
-    """Put each node, heaviest first, on the host whose load is then the least. Workers and spares come last.
-
-    Loads include the worst loss of one coordinator, so a leader's successor gets a host with room for leading.
-    """
-    cores = _tabulate_cores(layout, demand)
-    names: dict[int | None, list[str]] = collections.defaultdict(list)
-    for name in sorted(cores, key=lambda name: (get_role(name) == "spare", -_weigh_loads(cores[name]))):
-        names[get_coordinator(name)].append(name)
-    worker_hosts = [host for host in hosts if host.coordinator is None] or hosts
-    assignment, host_loads = {}, {host.name: np.zeros(layout.coordinator_count + 1) for host in hosts}
-    for coordinator, candidates in (*enumerate(groups), (None, worker_hosts)):
-        loads = np.array([host_loads[host.name] for host in candidates])
-        core_counts = np.array([[host.core_count] for host in candidates])
-        for name in names[coordinator]:
-            new_loads = loads + cores[name] / core_counts
-            index = int(_weigh_loads(new_loads).argmin())
-            assignment[name] = candidates[index].name
-            loads[index] = host_loads[assignment[name]] = new_loads[index]
-    return assignment
-
-
 def _weigh_loads(loads: NDArray[np.float64]) -> Any:
     return (1 - FAILOVER_WEIGHT) * loads[..., -1] + FAILOVER_WEIGHT * loads.max(axis=-1)
-
-
-def _tabulate_cores(layout: Layout, demand: float) -> dict[str, NDArray[np.float64]]:
-    """Return each node's cores at `demand`: by the coordinator that is lost, and last with none lost."""
-    count = layout.coordinator_count
-    cores = {name: np.full(count + 1, cost.compute_cores(demand)) for name, cost in estimate_node_costs(layout).items()}
-    for lost in range(count):
-        for name, cost in cost_model.estimate_coordinator_costs(layout, lost).items():
-            cores[name][lost] = cost.compute_cores(demand)
-    return cores | dict.fromkeys(layout.list_spares(), cores["worker-0"])
 
 
 def _choose_coordinator_count(hosts: Sequence[Host], options: ClusterOptions) -> int:

@@ -4,8 +4,8 @@ import contextlib
 from collections.abc import Sequence
 
 from qlease.catalog.status import ClusterStatus
+from qlease.cluster.deployment.cost_model import compute_link_goodput
 from qlease.cluster.deployment.disk_forecast import DiskForecast, StorageCost, forecast_disk, measure_storage_cost
-from qlease.cluster.deployment.planner import compute_default_goodput
 from qlease.cluster.handle import QUERY_TIMEOUT_S, ClusterHandle, NodeStatus
 from qlease.cluster.queries import query_leader, query_nodes
 from qlease.model.errors import QleaseError
@@ -19,7 +19,7 @@ def forecast_cluster_disks(cluster: ClusterHandle, nodes: Sequence[NodeStatus]) 
     """Return the forecasts at the `present` goodput, unless it is unknown or 0, and at the links' `peak`."""
     sizes = sorted(collect_free_bytes(nodes).items(), key=lambda item: -item[1])
     free_bytes_by_host = {cluster.config.addresses[name].host: free_bytes for name, free_bytes in sizes}
-    goodputs = {"present": 0.0, "peak": compute_default_goodput(cluster.layout.testbed)}
+    goodputs = {"present": 0.0, "peak": compute_link_goodput(cluster.layout.testbed)}
     cost, policy = StorageCost(), ArchivePolicy()
     if leaders := [node.name for node in nodes if node.role == "catalog" and node.is_leader]:
         with contextlib.suppress(QleaseError):

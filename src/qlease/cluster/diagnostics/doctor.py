@@ -9,7 +9,7 @@ import msgspec
 
 from qlease.cluster.config import ClusterConfig, list_node_names, list_replica_groups
 from qlease.cluster.deployment.capacity import estimate_goodput
-from qlease.cluster.deployment.cost_model import REFERENCE_ITERATION_NS
+from qlease.cluster.deployment.cost_model import REFERENCE_ITERATION_NS, TRAFFIC_BY_WORKLOAD
 from qlease.cluster.diagnostics.connectivity import Connectivity, check_connectivity
 from qlease.cluster.diagnostics.probe import HostMeasurement, MeasureHost
 from qlease.cluster.diagnostics.route_survey import RouteSurvey, WorkerTiming, derive_worker_timings, survey_routes
@@ -32,7 +32,7 @@ class DoctorReport(msgspec.Struct, frozen=True):
 
     `can_meet_lifetime` holds if no worker exceeds its budget and the hosts allow every link that the testbed does.
     `estimated_goodput` is the peak for one-hop programs, and `goodput_limit` its cause.
-    `problems` make the cluster unfit.
+    `goodput_by_workload` has the peak of each built-in workload. `problems` make the cluster unfit.
     """
 
     can_meet_lifetime: bool
@@ -44,6 +44,7 @@ class DoctorReport(msgspec.Struct, frozen=True):
     problems: list[str]
     warnings: list[str]
     measurements: dict[str, HostMeasurement]
+    goodput_by_workload: dict[str, int] = {}
 
 
 def examine_cluster(cluster: ClusterHandle) -> DoctorReport:
@@ -121,23 +122,26 @@ def judge_measurements(
             f"these hosts cannot use {routes.link_count - routes.usable_link_count} of {routes.link_count} links"
         )
     is_met = not late_names and routes.usable_link_count == routes.link_count
-    goodput, limit = _estimate_goodput(config, measurements, routes)
+    estimates = _estimate_goodputs(config, measurements, routes)
+    goodputs = {name: goodput for name, (goodput, _) in estimates.items()}
+    latencies_ms = worst.latency_ms, worst.budget_ms
     return DoctorReport(
-        is_met, worst.latency_ms, worst.budget_ms, routes, goodput, limit, problems, warnings, measurements
+        is_met, *latencies_ms, routes, *estimates["adjacent"], problems, warnings, measurements, goodputs
     )
 
 
-def _estimate_goodput(
+def _estimate_goodputs(
     config: ClusterConfig, measurements: Mapping[str, HostMeasurement], routes: RouteSurvey
-) -> tuple[int, str]:
-    """Apply the planner's cost model to the measured cores, and count only the usable links."""
+) -> dict[str, tuple[int, str]]:
+    """Return each workload's peak and its cause, by the planner's costs on the measured cores and usable links."""
     core_counts = dict.fromkeys(config.group_nodes_by_host(), 1)
     core_counts |= {config.addresses[name].host: measurement.core_count for name, measurement in measurements.items()}
     speed = REFERENCE_ITERATION_NS / statistics.median(item.cpu_iteration_ns for item in measurements.values())
-    goodput, limit, _ = estimate_goodput(config, core_counts, speed)
-    if routes.usable_link_count < routes.link_count:
-        return round(goodput * routes.usable_link_count / routes.link_count), "the unusable links"
-    return round(goodput), limit
+    usable_share, estimates = routes.usable_link_count / routes.link_count if routes.link_count else 1, {}
+    for name, traffic in TRAFFIC_BY_WORKLOAD.items():
+        goodput, limit, _ = estimate_goodput(config, traffic, core_counts, speed)
+        estimates[name] = round(goodput * usable_share), limit if usable_share == 1 else "the unusable links"
+    return estimates
 
 
 def _list_late_workers(timings: Mapping[str, WorkerTiming]) -> list[str]:
