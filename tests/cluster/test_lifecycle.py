@@ -76,6 +76,25 @@ def test_commands_start_inspect_and_stop_a_cluster(tmp_path):
     run_qlease("cluster", "up", *location, "--coordinators", 5, expected_status=2)
 
 
+def test_start_succeeds_without_the_nodes_that_keep_crashing_unless_it_needs_them(tmp_path):
+    write_testbed(SLOW_TESTBED, tmp_path / "testbed.toml")
+    command = ("cluster", "up", "--data-dir", tmp_path / "data")
+    run_qlease(*command, "--testbed", tmp_path / "testbed.toml", "--coordinators", 3, "--workers", 2, "--shards", 1)
+    with open_cluster(tmp_path / "data") as cluster:
+        program_id = run_circuit(cluster)
+    for name in (broken_names := ["ledger-0-c0", "gateway-0-c0", "relay-0-c1", "worker-0"]):
+        cluster.directory.get_log_file(name).unlink()
+        cluster.directory.get_log_file(name).mkdir()
+    warnings = run_qlease(*command).stderr
+    with open_cluster(tmp_path / "data") as cluster:
+        assert all(f"node {name} exited" in warnings for name in broken_names)
+        assert read_counts(cluster, program_id) == {"11": 10}
+        run_circuit(cluster)
+    for name in cluster.layout.list_replicas():
+        get_record_path(cluster.directory, cluster.config, name).unlink(missing_ok=True)
+    assert "ledger-0 cannot elect a leader without it" in run_qlease(*command, expected_status=1).stderr
+
+
 def test_programs_survive_a_crash_a_rolling_restart_and_a_restore(tmp_path):
     with start_cluster(tmp_path / "original", OPTIONS) as cluster:
         os.kill(cluster.get_processes()["worker-1"].pid, signal.SIGKILL)

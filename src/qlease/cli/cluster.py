@@ -72,6 +72,8 @@ def start_local_cluster(
     cluster = start_cluster(data_directory, options)
     layout = cluster.layout
     nodes = cluster.list_nodes()
+    for reason in cluster.exit_reasons.values():
+        print(f"warning: the cluster serves, but {reason}", file=sys.stderr)
     if unwritable := [node.name for node in nodes if is_unwritable(node.storage)]:
         print(f"warning: {describe_unwritable_disks(unwritable)}", file=sys.stderr)
     if low_disk := describe_low_disks(nodes, layout.settings):

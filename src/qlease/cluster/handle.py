@@ -81,6 +81,7 @@ class ClusterHandle:
         self.reload_config()
         self.ca_file = directory.ca_certificate_file if self.config.use_tls else None
         self._supervisor = supervisor
+        self.exit_reasons: dict[str, str] = {}
         self._directory_argument = shlex.quote(str(self.data_directory)) if self.config.is_local else "DIR"
 
     def reload_config(self) -> None:
@@ -261,23 +262,39 @@ class ClusterHandle:
         return [name for name in names if name not in ready]
 
     def wait_until_ready(
-        self, names: Collection[str] | None = None, timeout_s: float = 120.0, skips_unwritable: bool = False
+        self,
+        names: Collection[str] | None = None,
+        timeout_s: float = 120.0,
+        skips_unwritable: bool = False,
+        skips_exited: bool = False,
     ) -> None:
         """Return when the nodes in `names`, by default all, serve.
 
-        A local cluster fails early if one stays down or keeps crashing, or on a lasting storage outage.
+        A local cluster fails early on a lasting storage outage, or if a node stays down or keeps crashing. With
+        `skips_exited`, such a node goes into `exit_reasons` instead, if the cluster can serve without it.
         """
         names = list_node_names(self.layout) if names is None else names
         deadline = time.monotonic() + timeout_s
         first_crash_counts: dict[str, int] = {}
+        exit_outages: list[str] = []
         storage_check_at, had_outage = time.monotonic() + STORAGE_CHECK_INTERVAL_S, False
         while unready_names := self.find_unready_nodes(names, skips_unwritable):
             if self.config.is_local:
-                self._check_processes(names, first_crash_counts)
+                exit_reasons = self._find_exited_nodes(names, first_crash_counts)
+                names = [name for name in names if name not in exit_reasons]
+                self.exit_reasons |= exit_reasons
+                for name, reason in exit_reasons.items():
+                    if not (skips_exited and _get_function(name) in map(_get_function, names)):
+                        raise QleaseError(reason)
             if self.config.is_local and time.monotonic() > storage_check_at:
                 if (outages := self._list_storage_outages(names)) and had_outage:
                     raise StorageOutageError(". ".join(outages[:3]))
-                storage_check_at, had_outage = time.monotonic() + STORAGE_CHECK_INTERVAL_S, bool(outages)
+                if skips_exited and (exit_outages := self._list_exit_outages(names)) and had_outage:
+                    raise QleaseError(". ".join(exit_outages[:3]))
+                storage_check_at, had_outage = (
+                    time.monotonic() + STORAGE_CHECK_INTERVAL_S,
+                    bool(outages or exit_outages),
+                )
             if time.monotonic() > deadline and self._is_migrating():
                 deadline = time.monotonic() + timeout_s
             elif time.monotonic() > deadline:
@@ -320,19 +337,33 @@ class ClusterHandle:
         replicas = [name for name in list_replicas(self.layout) if name in processes and processes[name].pid]
         return any(needs_migration(self.directory.get_node_directory(name)) for name in replicas)
 
-    def _check_processes(self, names: Collection[str], first_crash_counts: dict[str, int]) -> None:
+    def _list_exit_outages(self, awaited_names: Collection[str]) -> list[str]:
+        """Describe each group whose `awaited_names` all answer, and need a replica that has exited."""
+        outages = []
+        for group in list_replica_groups(self.layout):
+            reasons = [self.exit_reasons[name] for name in group if name not in awaited_names]
+            statuses = self.query_replicas(names := [name for name in group if name in awaited_names and reasons])
+            voters = [name for name, status in statuses.items() if status.is_voter]
+            if reasons and len(statuses) == len(names) and not is_majority(voters, group):
+                outages.append(f"{reasons[0]}; {get_group_name(group[0])} cannot elect a leader without it")
+        return outages
+
+    def _find_exited_nodes(self, names: Collection[str], first_crash_counts: dict[str, int]) -> dict[str, str]:
+        """Return the last error of each of `names` that stays down or keeps crashing."""
         try:
             processes = self.get_processes()
         except NotRunningError:
             if self._supervisor is not None and self._supervisor.poll() is None:
-                return
+                return {}
             raise QleaseError(f"the supervisor is not running: {self._read_last_error('supervisor')}") from None
+        reasons = {}
         for name in names:
             # The supervisor may not have read the map that adds the node.
             process = processes.get(name, ProcessStatus(None, 0, True))
             crash_count = process.crash_count - first_crash_counts.setdefault(name, process.crash_count)
             if crash_count >= MAX_CRASH_COUNT or (process.pid is None and not process.is_restarting):
-                raise QleaseError(f"node {name} exited: {self._read_last_error(name)}")
+                reasons[name] = f"node {name} exited: {self._read_last_error(name)}"
+        return reasons
 
     def _query_moves(self, catalog_replicas: Collection[str]) -> dict[str, str]:
         owners: dict[str, Owner] = {}
@@ -355,6 +386,12 @@ class ClusterHandle:
             line = path.read_text(errors="replace").splitlines()[-1]
             line = msgspec.json.decode(line)["exception"].splitlines()[-1]
         return f"{line[:500]} (log: {path})"
+
+
+def _get_function(name: str) -> str:
+    """Return a key that the nodes share which can do the work of node `name`."""
+    role = get_role(name)
+    return get_group_name(name) if role in ("catalog", "ledger") else "worker" if role == "spare" else role
 
 
 def is_writable_voter(status: ReplicaStatus) -> bool:

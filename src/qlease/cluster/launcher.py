@@ -46,7 +46,7 @@ def open_cluster(data_directory: str | os.PathLike[str]) -> ClusterHandle:
 def start_cluster(data_directory: str | os.PathLike[str], options: ClusterOptions | None = None) -> ClusterHandle:
     """Return when the cluster serves requests. If it fails to start, or on Ctrl-C, no process is left.
 
-    A minority of replicas that cannot write does not delay the start.
+    A minority of replicas that cannot write does not delay the start, nor do the nodes in the handle's `exit_reasons`.
     Only a cluster without an owner keeps running after a `StorageOutageError`, because forced recovery needs its nodes.
     """
     options = options or ClusterOptions()
@@ -56,7 +56,9 @@ def start_cluster(data_directory: str | os.PathLike[str], options: ClusterOption
     # A long-lived caller would otherwise keep a zombie after `qlease cluster down`.
     threading.Thread(target=supervisor.wait, daemon=True).start()
     try:
-        handle.wait_until_ready(timeout_s=options.startup_timeout_s, skips_unwritable=True)
+        handle.wait_until_ready(
+            None, options.startup_timeout_s, skips_unwritable=True, skips_exited=not options.is_embedded
+        )
     except BaseException as error:
         if isinstance(error, StorageOutageError) and not (options.is_owned or options.is_embedded):
             raise StorageOutageError(f"{error.message}. The nodes keep running until `qlease cluster down`") from None
