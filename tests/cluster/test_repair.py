@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.cluster.deployment.inventory import Host
-from qlease.cluster.deployment.placement import allocate_address
+from qlease.cluster.deployment.placement import allocate_address, place_new_nodes
 from qlease.cluster.deployment.planner import plan_deployment
 from qlease.cluster.deployment.repair import plan_repair
 from qlease.cluster.launcher import ClusterOptions
@@ -70,7 +70,7 @@ def test_outage_of_several_hosts_starts_one_replacement_after_an_hour():
 
 
 @pytest.mark.parametrize(
-    "reason", ["other domain", "dead spare", "leader hears it", "transfer runs", "no leader", "turned off", "starting"]
+    "reason", ["other domain", "dead spare", "leader hears it", "transfer runs", "no leader", "turned off"]
 )
 def test_dead_host_stays(reason):
     cluster_map, silences_s = build_map(1 if reason == "other domain" else 2), {"host-2": 10_000}
@@ -80,8 +80,6 @@ def test_dead_host_stays(reason):
     elif reason == "turned off":
         settings = replace(cluster_map.layout.settings, repair_after_s=0)
         cluster_map = replace(cluster_map, layout=replace(cluster_map.layout, settings=settings))
-    elif reason == "starting":
-        cluster_map = replace(cluster_map, change=MapChange("test", "starting", cluster_map.layout))
     if reason == "no leader":
         assert plan_repair(cluster_map, dict.fromkeys(list_nodes(cluster_map, "host-2"), 10_000), {}) is None
     else:
@@ -98,3 +96,13 @@ def test_repair_during_a_change_replaces_the_replicas_in_both_layouts():
     cluster_map = build_map(2)
     change = MapChange("test", "switching", cluster_map.layout.resize_coordinators(3))
     assert "catalog-c2" not in plan_after(replace(cluster_map, change=change), {"host-2": 300}).list_node_names()
+
+
+def test_change_that_waits_for_new_nodes_on_a_dead_host_gets_them_on_the_spare():
+    cluster_map = build_map(None)
+    desired = place_new_nodes(cluster_map, replace(cluster_map, layout=replace(cluster_map.layout, shard_count=3)))
+    starting = replace(desired, layout=cluster_map.layout, change=MapChange("test", "starting", desired.layout))
+    assert "ledger-2-c2" in list_nodes(starting, "host-2")
+    repaired = plan_after(starting, {"host-2": 300})
+    assert {"catalog-c2r1", "ledger-1-c2r1", "ledger-2-c2"} <= list_nodes(repaired, "idle-0")
+    assert "catalog-c2" not in repaired.list_node_names()

@@ -15,6 +15,7 @@ from qlease.catalog.controllers.failover import CatalogNode
 from qlease.catalog.service import CatalogService
 from qlease.catalog.status import ClusterStatus
 from qlease.cluster.config import list_replica_groups
+from qlease.cluster.deployment.repair import plan_repair
 from qlease.compiler.pipeline import compile_submission
 from qlease.devices.relay import Relay
 from qlease.devices.worker import Worker
@@ -26,7 +27,7 @@ from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 from qlease.protocol.assignment import assign_devices
 from qlease.protocol.catalog_api import CreateUser, GetClusterStatus, User
-from qlease.protocol.cluster_map import ClusterMap
+from qlease.protocol.cluster_map import Address, ClusterMap
 from qlease.protocol.layout import DEVICE_ROLES, Layout, get_role
 from qlease.protocol.ledger_api import ClaimSamplingJob, SamplingClaim
 from qlease.protocol.node import Environment, Node
@@ -43,7 +44,7 @@ from qlease.storage.voter_record import RECORD_BYTES, VoterRecord
 from qlease.verify.simulation.client import SimulatedClient
 from qlease.verify.simulation.job import SimulatedJob
 from qlease.verify.simulation.object_store import SimulatedObjectStore
-from qlease.verify.simulation.simulator import NEVER, Process, Simulator
+from qlease.verify.simulation.simulator import NEVER, Process, SimulatedHost, Simulator
 
 READ_TIMEOUT_NS: Final = 30 * SECOND
 # A disk whose jobs are delayed by more is stalled: it does not count toward a majority that can write.
@@ -143,6 +144,9 @@ class SimulatedCluster:
         self.handle_new_shard: Callable[[int], None] = lambda shard: None
         self._create_gateway = create_gateway
         self._removed_names: set[str] = set()
+        # The hosts of a deployment that run nothing, and the address at which each node has last started.
+        self.dead_hosts: set[str] = set()
+        self._addresses: dict[str, Address] = {}
         # The disk that each replica's next process opens.
         self.disks = {name: MemoryDisk() for group in self.groups for name in group}
         # By replica: the time that each disk job takes beyond `sync_ns`, and when its last stalled job ends.
@@ -300,6 +304,32 @@ class SimulatedCluster:
         if name not in self._removed_names:
             self.simulator.start_node(name)
 
+    def restart_with_map(self, cluster_map: ClusterMap) -> None:
+        """Start every node again with `cluster_map`, as `cluster up` does. With addresses, dead hosts are repaired."""
+        for name in list(self.simulator.hosts):
+            self.crash_node(name)
+            self._store_map(name, cluster_map)
+            self.start_node(name)
+
+    def list_nodes_on(self, host: str) -> list[str]:
+        """Return the nodes whose last process has started on `host`, including those that the map has removed."""
+        return [name for name in self.simulator.hosts if self._addresses[name].host == host]
+
+    def lose_host(self, host: str) -> None:
+        self.dead_hosts.add(host)
+        for name in self.list_nodes_on(host):
+            self._removed_names.add(name)
+            self.crash_node(name)
+
+    def return_host(self, host: str, map_delay_ns: int) -> None:
+        """Start a lost host with its disks. Its supervisor gets the present map after `map_delay_ns`."""
+        self.dead_hosts.remove(host)
+        for name in self.list_nodes_on(host):
+            if name in self.cached_maps.get(name, self.cluster_map).list_node_names():
+                self._removed_names.remove(name)
+                self.start_node(name)
+        self.simulator.schedule(self.time_ns + map_delay_ns, self._supervise_nodes)
+
     def _store_map(self, name: str, cluster_map: ClusterMap) -> None:
         self.cached_maps[name] = cluster_map
         if cluster_map.version <= self.cluster_map.version:
@@ -307,6 +337,12 @@ class SimulatedCluster:
         self.cluster_map, self.layout, shard_count = cluster_map, cluster_map.layout, self.layout.shard_count
         self.groups, self.testbed = list_replica_groups(self.layout), Testbed(self.layout.public_testbed)
         self.client.gateways = self.layout.list_gateways()
+        self._addresses = cluster_map.addresses | self._addresses
+        for new_name in [item for item in cluster_map.list_node_names() if item not in self.simulator.hosts]:
+            self.simulator.hosts[new_name] = SimulatedHost(new_name, self._create_node)
+            self._removed_names.add(new_name)
+            if get_role(new_name) in ("catalog", "ledger"):
+                self.disks[new_name], self._voter_records[new_name] = MemoryDisk(), VoterRecord(bytearray(RECORD_BYTES))
         self.simulator.schedule(self.time_ns + SUPERVISOR_DELAY_NS, self._supervise_nodes)
         for shard in range(shard_count, self.layout.shard_count):
             self.handle_new_shard(shard)
@@ -314,17 +350,18 @@ class SimulatedCluster:
 
     def _supervise_nodes(self) -> None:
         """Start the nodes that the map adds, and stop those that it removes. A sampler's node only follows maps."""
-        names = self.cluster_map.list_node_names()
+        addresses, names = self.cluster_map.addresses, self.cluster_map.list_node_names()
         for name in names:
-            if name not in self.simulator.hosts or name in self._removed_names:
-                self._removed_names.discard(name)
+            if addresses and self._addresses[name] != addresses[name]:
+                self._addresses[name] = addresses[name]
+                self._removed_names.add(name)
+                self.crash_node(name)
+                if name in self.disks:
+                    self.disks[name] = MemoryDisk()
+            if name in self._removed_names and not (addresses and addresses[name].host in self.dead_hosts):
+                self._removed_names.remove(name)
                 self.cached_maps[name] = self.cluster_map
-                if get_role(name) in ("catalog", "ledger"):
-                    self.disks.setdefault(name, MemoryDisk())
-                    self._voter_records.setdefault(name, VoterRecord(bytearray(RECORD_BYTES)))
-                self.simulator.start_node(name) if name in self.simulator.hosts else self.simulator.add_node(
-                    name, self._create_node
-                )
+                self.start_node(name)
         for name in sorted(self.simulator.hosts.keys() - names - self._removed_names):
             self._removed_names.add(name)
             self.kill_node(name)
@@ -363,7 +400,9 @@ class SimulatedCluster:
             router.node.archive.driver = self.object_store.build_driver(process)
             return router
         arguments = (layout, storage, hash_token("admin"))
-        return CatalogNode(process, layout, lambda environment: types.catalog(environment, *arguments))
+        catalog = CatalogNode(process, layout, lambda environment: types.catalog(environment, *arguments))
+        catalog.node.map_controller.plan_repair = plan_repair if self._addresses else None
+        return catalog
 
     def _schedule_disk_job(self, process: Process, callback: Callable[[], None]) -> None:
         times_ns = [*self._job_times_ns.get(process.name, ()), process.local_time_ns]

@@ -62,6 +62,7 @@ class MapController:
         self._next_tick_ns = self._environment.read_clock()
         self._tick = self._ready_tick_count = 0
         self._is_proposing = False
+        self._planned_repair: ClusterMap | None = None
         self._names = maps.current.list_node_names()
         self._encoded_map = b""
         # By node, the tick of the first unanswered probe.
@@ -215,10 +216,19 @@ class MapController:
         except ConflictError as error:
             _logger.error("cannot replace a dead host: %s", error.message)
             return
-        if repaired is not None:
-            names = sorted(set(repaired.layout.removed_replicas).difference(current.layout.removed_replicas))
-            _logger.warning("replacing the replicas %s", ", ".join(names))
+        is_confirmed, self._planned_repair = repaired == self._planned_repair, repaired
+        if repaired is None:
+            return
+        names = sorted(set(repaired.layout.list_replicas()).difference(current.layout.list_replicas()))
+        if is_confirmed:
+            _logger.warning("repairing a host with the new replicas %s", ", ".join(names))
             self.propose_map(repaired)
+            return
+        # The chosen host may have died since its last answer. It counts as silent until it answers again.
+        for name in self._names:
+            if repaired.addresses[name].host == repaired.addresses[names[0]].host:
+                self.statuses.pop(name, None)
+                self._send_probe(name, has_map=False)
 
     def _list_groups(self) -> dict[str, MembershipStatus]:
         """Return the report of each group whose leader has the present map."""

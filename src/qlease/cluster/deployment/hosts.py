@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -10,7 +11,7 @@ from qlease.cluster.changes import DEFAULT_WAIT, ChangeWait, fetch_map, request_
 from qlease.cluster.config import write_config
 from qlease.cluster.deployment.files import ANSIBLE_INVENTORY_NAME, check_plan_directory
 from qlease.cluster.deployment.inventory import normalize_host_name
-from qlease.cluster.deployment.placement import allocate_address, list_gateway_hosts, place_new_nodes
+from qlease.cluster.deployment.placement import add_spare_hosts, list_gateway_hosts, vacate_host
 from qlease.cluster.directory import write_file_atomically
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.membership import declare_host_lost
@@ -22,7 +23,7 @@ from qlease.protocol.cluster_map import ClusterMap
 def add_hosts(
     cluster: ClusterHandle, names: Sequence[str], coordinator: int | None, wait: ChangeWait = DEFAULT_WAIT
 ) -> list[str]:
-    """Give each host a spare, through which it gets the map. Return the steps that are left to the admin."""
+    """Add hosts to the map and the plan. Return the steps that are left to the admin."""
     check_plan_directory(cluster.directory, cluster.config)
     hosts = list(dict.fromkeys(map(normalize_host_name, names)))
     if coordinator is not None and not 0 <= coordinator < max(COORDINATOR_COUNTS):
@@ -30,20 +31,8 @@ def add_hosts(
             f"--coordinator is {coordinator}; it must be between 0 and {max(COORDINATOR_COUNTS) - 1}"
         )
 
-    def edit_map(current: ClusterMap) -> ClusterMap:
-        addresses, spare_count, known_hosts = dict(current.addresses), current.layout.spare_count, current.list_hosts()
-        for host in hosts:
-            if host not in known_hosts:
-                addresses[f"spare-{spare_count}"] = allocate_address(addresses, f"spare-{spare_count}", host)
-                spare_count += 1
-            elif host not in current.hosts or current.hosts[host] != coordinator:
-                raise ConflictError(f"host {host} is in the cluster already")
-        layout = replace(current.layout, spare_count=spare_count)
-        return replace(
-            current, layout=layout, addresses=addresses, hosts=current.hosts | dict.fromkeys(hosts, coordinator)
-        )
-
     cluster.check_connection()
+    edit_map = partial(add_spare_hosts, hosts=hosts, coordinator=coordinator)
     desired = edit_map(current := fetch_map(cluster))
     steps = _update_certificate(cluster, current, desired)
     request_change(cluster, f"add-host {' '.join(hosts)}", edit_map, wait)
@@ -58,7 +47,7 @@ def remove_lost_host(cluster: ClusterHandle, name: str, wait: ChangeWait = DEFAU
     for warning in declare_host_lost(cluster, host := normalize_host_name(name), wait.timeout_s):
         wait.report_warning(warning)
     try:
-        _vacate_host(fetch_map(cluster), host)
+        vacate_host(fetch_map(cluster), host)
     except ConflictError:
         return None
     return remove_host(cluster, name, wait)
@@ -72,25 +61,11 @@ def remove_host(cluster: ClusterHandle, name: str, wait: ChangeWait = DEFAULT_WA
     if host not in current.list_hosts() and not _build_host_pattern(host).search(_read_inventory(cluster)):
         raise InvalidInputError(f"host {host} has no node in this cluster")
     moved_names = cluster.config.group_nodes_by_host().get(host, [])
-    steps = _update_certificate(cluster, current, _vacate_host(current, host))
-    request_change(cluster, f"remove-host {host}", lambda cluster_map: _vacate_host(cluster_map, host), wait)
+    steps = _update_certificate(cluster, current, vacate_host(current, host))
+    request_change(cluster, f"remove-host {host}", lambda cluster_map: vacate_host(cluster_map, host), wait)
     steps += _update_plan(cluster, removed_host=host)
     cluster.wait_until_ready([name for name in moved_names if name in cluster.layout.list_node_names()], wait.timeout_s)
     return steps
-
-
-def _vacate_host(current: ClusterMap, host: str) -> ClusterMap:
-    """Remove the spares of `host`, whose numbers the last spares take, replace its replicas, and move the rest."""
-    addresses, spares = dict(current.addresses), current.layout.list_spares()
-    remaining = [name for name in spares if addresses[name].host != host]
-    kept_names = spares[: len(remaining)]
-    free_names = [name for name in kept_names if name not in remaining]
-    for new_name, old_name in zip(free_names, [name for name in remaining if name not in kept_names], strict=True):
-        addresses[new_name] = allocate_address(addresses, new_name, addresses[old_name].host)
-    hosts = {name: domain for name, domain in current.hosts.items() if name != host}
-    replicas = [name for name in current.layout.list_replicas() if addresses[name].host == host]
-    layout = replace(current.layout.replace_replicas(replicas), spare_count=len(remaining))
-    return place_new_nodes(current, replace(current, layout=layout, addresses=addresses, hosts=hosts), {host})
 
 
 def _update_certificate(cluster: ClusterHandle, current: ClusterMap, desired: ClusterMap) -> list[str]:

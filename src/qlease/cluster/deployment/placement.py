@@ -1,7 +1,7 @@
 """Chooses the hosts and ports of the nodes that a change of a deployment adds or moves."""
 
 from collections import Counter
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 
 from msgspec.structs import replace
 
@@ -57,3 +57,30 @@ def place_new_nodes(current: ClusterMap, desired: ClusterMap, removed_hosts: Set
         if name not in addresses or addresses[name].host != host:
             addresses[name] = allocate_address(addresses, name, host)
     return replace(desired, addresses=addresses)
+
+
+def add_spare_hosts(current: ClusterMap, hosts: Sequence[str], coordinator: int | None) -> ClusterMap:
+    """Give each of `hosts` a spare, through which it gets the map."""
+    addresses, spare_count, known_hosts = dict(current.addresses), current.layout.spare_count, current.list_hosts()
+    for host in hosts:
+        if host not in known_hosts:
+            addresses[f"spare-{spare_count}"] = allocate_address(addresses, f"spare-{spare_count}", host)
+            spare_count += 1
+        elif host not in current.hosts or current.hosts[host] != coordinator:
+            raise ConflictError(f"host {host} is in the cluster already")
+    layout = replace(current.layout, spare_count=spare_count)
+    return replace(current, layout=layout, addresses=addresses, hosts=current.hosts | dict.fromkeys(hosts, coordinator))
+
+
+def vacate_host(current: ClusterMap, host: str) -> ClusterMap:
+    """Remove the spares of `host`, whose numbers the last spares take, replace its replicas, and move the rest."""
+    addresses, spares = dict(current.addresses), current.layout.list_spares()
+    remaining = [name for name in spares if addresses[name].host != host]
+    kept_names = spares[: len(remaining)]
+    free_names = [name for name in kept_names if name not in remaining]
+    for new_name, old_name in zip(free_names, [name for name in remaining if name not in kept_names], strict=True):
+        addresses[new_name] = allocate_address(addresses, new_name, addresses[old_name].host)
+    hosts = {name: domain for name, domain in current.hosts.items() if name != host}
+    replicas = [name for name in current.layout.list_replicas() if addresses[name].host == host]
+    layout = replace(current.layout.replace_replicas(replicas), spare_count=len(remaining))
+    return place_new_nodes(current, replace(current, layout=layout, addresses=addresses, hosts=hosts), {host})

@@ -26,8 +26,7 @@ def plan_repair(
     replicas_by_host = _group_by_host(cluster_map, layout.list_replicas())
     host_silences_s = {host: min(silences_s.get(name, 0) for name in names) for host, names in nodes_by_host.items()}
     learners = (name for group in groups.values() for name in group.learners if name not in silences_s)
-    is_starting = cluster_map.change is not None and cluster_map.change.phase == "starting"
-    if is_starting or any(learners) or not groups.keys() >= set(map(get_group_name, layout.list_replicas())):
+    if any(learners) or not groups.keys() >= set(map(get_group_name, layout.list_replicas())):
         return None
     # A group has removed any other replica of the layout, because an operator declared it lost.
     members = {name for group in groups.values() for name in group.target}
@@ -59,10 +58,15 @@ def _group_by_host(cluster_map: ClusterMap, names: Sequence[str]) -> dict[str, l
 
 
 def _move_services(cluster_map: ClusterMap, names: Sequence[str], host: str) -> ClusterMap:
-    """A gateway needs a host that its certificate names. Workers have their own failover."""
+    """A gateway needs a host that its certificate names. Workers have their own failover.
+
+    The replicas of a shard that is being added move too. They keep their names, because their group may be unfounded.
+    """
     addresses, has_certificate = dict(cluster_map.addresses), host in list_gateway_hosts(cluster_map)
+    added_replicas = set(cluster_map.target_layout.list_replicas()).difference(cluster_map.layout.list_replicas())
     for name in names:
-        if get_role(name) in ("relay", "sampler") or (get_role(name) == "gateway" and has_certificate):
+        role = get_role(name)
+        if role in ("relay", "sampler") or (role == "gateway" and has_certificate) or name in added_replicas:
             addresses[name] = allocate_address(addresses, name, host)
     return replace(cluster_map, addresses=addresses)
 

@@ -15,7 +15,7 @@ from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND
 from qlease.protocol.catalog_api import SetDrained
 from qlease.protocol.layout import get_coordinator, get_group_name, get_role
 from qlease.protocol.ordering import GetChangeCount
-from qlease.protocol.quorum import intersects_every_majority
+from qlease.protocol.quorum import get_failure_domain, intersects_every_majority
 from qlease.storage.memory_storage import MemoryDisk
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.simulator import PARTS_PER_MILLION, NetworkFaults
@@ -75,10 +75,22 @@ class FaultInjector:
     def inject_fault(self, kind: str, duration_ns: int, names: list[str] | None = None) -> None:
         """Apply a fault to the nodes `names`, by default random ones, and undo it after `duration_ns`."""
         names = names or self._choose_nodes(needs_disk=kind.endswith("disk"))
-        self.counts[kind] += 1
-        self.log.append(f"{self._simulator.time_ns / SECOND:.4f} s: {kind}, {duration_ns / SECOND:.4f} s, {names}")
+        self.record_event(kind, f"{duration_ns / SECOND:.4f} s, {names}")
         if undo := self._injectors[kind](names, duration_ns):
             self._simulator.schedule(self._simulator.time_ns + duration_ns, undo)
+
+    def record_event(self, kind: str, details: str) -> None:
+        self.counts[kind] += 1
+        self.log.append(f"{self._simulator.time_ns / SECOND:.4f} s: {kind}, {details}")
+
+    def lose_host(self, host: str) -> bool:
+        """Stop `host` for good and return True, unless more than a minority of a group would then have lost data."""
+        self._forget_repaired_disks()
+        names = [name for name in self._cluster.list_nodes_on(host) if name in self._cluster.disks]
+        if is_tolerated := all(map(self._may_damage_disk, names)):
+            self.record_event("lost host", host)
+            self._cluster.lose_host(host)
+        return is_tolerated
 
     def start_fault(self, kind: str, names: list[str]) -> Undo | None:
         """Apply a fault to the nodes `names`, and return the function that ends it."""
@@ -117,7 +129,7 @@ class FaultInjector:
         return random.choice(choices)
 
     def _crash_nodes(self, names: list[str], _duration_ns: int = 0, is_killed: bool = False) -> Undo:
-        self._damaged_replicas -= {name for name in self._damaged_replicas if self._cluster.is_voter(name)}
+        self._forget_repaired_disks()
         for name in names:
             self._crash_counts[name] += 1
             if is_killed:
@@ -210,12 +222,25 @@ class FaultInjector:
         """Crash `names`, and replace their disks while only a minority of each group has lost data."""
         start_nodes = self._crash_nodes(names)
         for name in names:
-            damaged_names, layouts = self._damaged_replicas | {name}, self._cluster.cluster_map.list_layouts()
-            groups = (layout.list_members(get_group_name(name)) for layout in layouts)
-            if not any(intersects_every_majority(damaged_names, group) for group in groups):
+            if self._may_damage_disk(name):
                 self._damaged_replicas.add(name)
                 self._cluster.disks[name] = create_disk(name)
         return start_nodes
+
+    def _forget_repaired_disks(self) -> None:
+        self._damaged_replicas -= {name for name in self._damaged_replicas if self._cluster.is_voter(name)}
+
+    def _may_damage_disk(self, name: str) -> bool:
+        """The disks of a lost host count as damaged, and so do their replacements until those vote."""
+        cluster = self._cluster
+        groups = [layout.list_members(get_group_name(name)) for layout in cluster.cluster_map.list_layouts()]
+        damaged_names = self._damaged_replicas | {name}
+        if addresses := cluster.cluster_map.addresses:
+            for member in filter(self._simulator.hosts.__contains__, itertools.chain(*groups)):
+                is_new = get_failure_domain(member) != member and not cluster.is_voter(member)
+                if is_new or addresses[member].host in cluster.dead_hosts:
+                    damaged_names.add(member)
+        return not any(intersects_every_majority(damaged_names, group) for group in groups)
 
     def _start_stale_majority(self, _names: list[str], duration_ns: int) -> None:
         """Commit on a bare majority of a shard, crash it, and start a majority that lacks those entries first."""

@@ -1,24 +1,28 @@
 """An operator who changes the map of a simulated cluster while the faults go on."""
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from random import Random
 from types import NoneType
-from typing import Any
+from typing import Any, Final
 
 from msgspec.structs import asdict, replace
 
 from qlease.model.errors import ConflictError, UnavailableError
 from qlease.model.testbed import Testbed, TestbedSpec
+from qlease.model.time_units import SECOND
 from qlease.protocol.assignment import assign_devices
 from qlease.protocol.catalog_api import ChangeMap, GetMap
-from qlease.protocol.cluster_map import decode_map, encode_map
+from qlease.protocol.cluster_map import ClusterMap, decode_map, encode_map
 from qlease.protocol.layout import Layout
 from qlease.protocol.layout_changes import replace_testbed
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.client import RETRY_DELAY_NS
+from qlease.verify.simulation.simulator import NEVER
 
-TESTBED_UPDATE_PROBABILITY = 0.3
+TESTBED_UPDATE_PROBABILITY: Final = 0.3
+POLL_INTERVAL_NS: Final = 5 * RETRY_DELAY_NS
+ABORT_DELAY_NS: Final = 5 * SECOND
 
 
 class SimulatedOperator:
@@ -29,27 +33,51 @@ class SimulatedOperator:
         self._cluster = cluster
         self._is_busy = False
 
+    def start_task(self, task: Coroutine[Any, Any, None]) -> None:
+        async def count_task() -> None:
+            await task
+            self.pending_count -= 1
+
+        self.pending_count += 1
+        self._cluster.client.start_task(count_task())
+
     def start_change(self, choose_fields: Callable[[Layout], dict[str, Any]]) -> None:
         """Give the layout the values that `choose_fields` returns for it, when the earlier changes have finished."""
-        self.pending_count += 1
-        self._cluster.client.start_task(self._run_change(choose_fields))
+        self.start_task(self._run_change(choose_fields))
+
+    async def apply_edit(self, description: str, edit_map: Callable[[ClusterMap], ClusterMap]) -> None:
+        """Return once `edit_map` no longer changes the map. Abort a change that waits for a dead host."""
+        cluster, client, abort_ns = self._cluster, self._cluster.client, NEVER
+        while True:
+            current, desired = decode_map(await client.call(cluster.groups[0], GetMap(), bytes)), None
+            if current.change is None:
+                if (desired := edit_map(current)) == current:
+                    return
+                desired, abort_ns = self.place_nodes(current, desired), cluster.time_ns + ABORT_DELAY_NS
+            elif cluster.time_ns > abort_ns and self.needs_dead_host(current, current):
+                desired = current
+            if desired is not None:
+                with contextlib.suppress(UnavailableError, ConflictError):
+                    await client.call_once(cluster.groups[0], ChangeMap(description, encode_map(desired)), NoneType)
+            await client.sleep(POLL_INTERVAL_NS)
+
+    def place_nodes(self, current: ClusterMap, desired: ClusterMap) -> ClusterMap | None:
+        """Return the next map to request on the way to `desired`, or None to wait."""
+        return desired
+
+    def needs_dead_host(self, current: ClusterMap, desired: ClusterMap) -> bool:
+        return False
 
     async def _run_change(self, choose_fields: Callable[[Layout], dict[str, Any]]) -> None:
-        cluster, client = self._cluster, self._cluster.client
+        def edit_map(current: ClusterMap) -> ClusterMap:
+            count = fields.get("coordinator_count", current.layout.coordinator_count)
+            return replace(current, layout=replace(current.layout.resize_coordinators(count), **fields))
+
         while self._is_busy:
-            await client.sleep(RETRY_DELAY_NS)
-        self._is_busy, fields = True, choose_fields(cluster.layout)
-        while True:
-            current = decode_map(await client.call(cluster.groups[0], GetMap(), bytes))
-            if current.change is None:
-                if (layout := replace(current.layout, **fields)) == current.layout:
-                    break
-                request = ChangeMap(", ".join(fields), encode_map(replace(current, layout=layout)))
-                with contextlib.suppress(UnavailableError, ConflictError):
-                    await client.call_once(cluster.groups[0], request, NoneType)
-            await client.sleep(5 * RETRY_DELAY_NS)
+            await self._cluster.client.sleep(RETRY_DELAY_NS)
+        self._is_busy, fields = True, choose_fields(self._cluster.layout)
+        await self.apply_edit(", ".join(fields), edit_map)
         self._is_busy = False
-        self.pending_count -= 1
 
 
 def draw_change(random: Random, layout: Layout) -> dict[str, Any]:
@@ -65,8 +93,7 @@ def draw_change(random: Random, layout: Layout) -> dict[str, Any]:
         election_timeout_ms=random.choice((100.0, 150.0)),
     )
     shards = {"shard_count": layout.shard_count + random.randint(1, 2)}
-    resized = layout.resize_coordinators(8 - layout.coordinator_count)
-    members = {"coordinator_count": resized.coordinator_count, "removed_replicas": resized.removed_replicas}
+    members = {"coordinator_count": 8 - layout.coordinator_count}
     aspects: list[dict[str, Any]] = [
         shards,
         shards,
@@ -75,7 +102,7 @@ def draw_change(random: Random, layout: Layout) -> dict[str, Any]:
         {"processor_workers": processor_workers, "link_workers": link_workers},
         {"relay_count": 3 - layout.relay_count},
         {"gateway_count": 3 - layout.gateway_count},
-        {"spare_count": 1 - layout.spare_count},
+        {"spare_count": int(not layout.spare_count)},
         {"settings": settings},
     ]
     return {key: value for aspect in random.sample(aspects, random.randint(1, 3)) for key, value in aspect.items()}

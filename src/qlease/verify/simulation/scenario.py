@@ -3,6 +3,7 @@
 import contextlib
 import traceback
 from random import Random
+from types import NoneType
 from typing import Any, Final
 
 import msgspec
@@ -10,12 +11,14 @@ import msgspec
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
+from qlease.protocol.catalog_api import SetArchivePolicy
 from qlease.protocol.layout import Layout
 from qlease.storage.replica_storage import DEFAULT_LIMITS, Limits
 from qlease.verify.audit.evidence import AuditReport, Violation
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulated_cluster import NodeTypes, SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.deployment import SimulatedDeployment
 from qlease.verify.simulation.faults import FaultInjector
 from qlease.verify.simulation.gateway import SimulatedGateway
 from qlease.verify.simulation.lasting_faults import LASTING_KINDS, LastingFault
@@ -42,6 +45,8 @@ MEASURED_START_NS: Final = 6 * SECOND
 FIRST_LASTING_FAULT_SEED: Final = 3_000_000
 # From this seed on, seeds have every kind of fault, none of which lasts, and an operator changes the cluster map.
 FIRST_MAP_CHANGE_SEED: Final = 100_000_000
+# From this seed on, the cluster is also a deployment whose hosts are lost, removed and upgraded, and may archive.
+FIRST_DEPLOYMENT_SEED: Final = 200_000_000
 MAP_CHANGE_TIMEOUT_NS: Final = 60 * SECOND
 # Small limits make short runs split commands, roll segments, compact the log and transfer snapshots.
 SMALL_LIMITS: Final = Limits(
@@ -92,6 +97,8 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
     submissions_ns = _submit_programs(cluster, random)
     kinds = [*injector.all_kinds, *LASTING_KINDS * 3] if has_lasting_fault else injector.kinds
     operator = SimulatedOperator(cluster)
+    if seed >= FIRST_DEPLOYMENT_SEED:
+        operator = _schedule_deployment(cluster, injector, random)
     if seed >= FIRST_MAP_CHANGE_SEED:
         kinds, submissions_ns = (
             injector.all_kinds,
@@ -107,9 +114,9 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
         for violation in lasting_fault.check_progress() if lasting_fault else ():
             report.add_violation(violation)
         if not cluster.simulator.wait_until(lambda: not operator.pending_count, MAP_CHANGE_TIMEOUT_NS):
-            report.add_violation(
-                Violation("liveness", "cluster map", f"the change has not finished: {cluster.cluster_map.change}")
-            )
+            change = cluster.cluster_map.change
+            message = f"the operator has not finished; the change is {change and (change.description, change.phase)}"
+            report.add_violation(Violation("liveness", "cluster map", message))
         report.merge(auditor.audit_after_recovery())
     except Exception:
         report.add_violation(Violation("liveness", f"at {cluster.time_ns / SECOND:.6f} s", traceback.format_exc()))
@@ -203,6 +210,18 @@ def _describe_cluster(cluster: SimulatedCluster) -> str:
     )
 
 
+def _schedule_deployment(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> SimulatedDeployment:
+    deployment, schedule = SimulatedDeployment(cluster, injector, random), cluster.simulator.schedule
+    for _ in range(random.choice((0, 1, 1, 1, 1, 2))):
+        schedule(random.randrange(FAULT_PERIOD_NS // 2), deployment.start_host_change, random.random() < 0.8)
+    if random.random() < 0.3:
+        schedule(random.randrange(FAULT_PERIOD_NS), deployment.start_upgrade)
+    if random.random() < 0.3:
+        injector.record_event("archive", "after 0 s")
+        deployment.start_task(cluster.client.call(cluster.groups[0], SetArchivePolicy("s3://archive", 0), NoneType))
+    return deployment
+
+
 def _schedule_changes(
     cluster: SimulatedCluster,
     injector: FaultInjector,
@@ -214,6 +233,9 @@ def _schedule_changes(
 
     def choose_fields(layout: Layout) -> dict[str, Any]:
         fields = draw_change(random, layout)
+        if cluster.cluster_map.addresses:
+            # `add-host` and `remove-host` set the spares of a deployment.
+            fields.pop("spare_count", None)
         injector.counts.update(f"changed {key}" for key in fields)
         injector.log.append(f"{cluster.time_ns / SECOND:.4f} s: change, {fields}")
         return fields

@@ -1,0 +1,60 @@
+"""Hosts of a simulated deployment are lost, repaired, removed and upgraded."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from qlease.model.time_units import SECOND
+from qlease.verify.simulation.deployment import SimulatedDeployment
+from qlease.verify.simulation.faults import FaultInjector
+from qlease.verify.simulation.scenario import FIRST_DEPLOYMENT_SEED, run_seed
+from tests.verify.harness import create_cluster
+
+TIMEOUT_NS = 30 * SECOND
+
+
+def create_deployment():
+    """Return a cluster with the spare host `added-0`, and its operator."""
+    deployment = SimulatedDeployment(cluster := create_cluster(), FaultInjector(cluster, Random(0)), Random(0))
+    cluster.client.run_task(deployment.add_host(None), TIMEOUT_NS)
+    return cluster, deployment
+
+
+def list_replica_hosts(cluster):
+    return {cluster.cluster_map.addresses[name].host for name in cluster.layout.list_replicas()}
+
+
+@pytest.mark.parametrize("first_seed", range(FIRST_DEPLOYMENT_SEED + 4, FIRST_DEPLOYMENT_SEED + 10, 3))
+def test_promises_hold_while_hosts_change_under_faults(first_seed):
+    for seed in range(first_seed, first_seed + 3):
+        result = run_seed(seed)
+        assert result.report.violations == [], (seed, result.faults)
+
+
+def test_promises_hold_while_a_later_release_is_activated_under_faults(tmp_path):
+    shutil.copy(Path(__file__).parents[2] / "benchmarks/next_release.py", tmp_path / "sitecustomize.py")
+    command = [sys.executable, "-m", "qlease", "simulate", "--seeds", str(FIRST_DEPLOYMENT_SEED + 25)]
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join([str(tmp_path), *sys.path[1:]])}
+    assert "to protocol version 10" in subprocess.check_output(command, env=environment, text=True)
+
+
+def test_host_that_is_declared_lost_before_it_counts_as_silent_gets_no_new_replicas():
+    cluster, deployment = create_deployment()
+    cluster.lose_host(host := "host-2")
+    cluster.client.start_task(deployment.wait_for_repair(host, declaration_delay_ns=0))
+    assert cluster.simulator.wait_until(lambda: cluster.layout.removed_replicas, TIMEOUT_NS)
+    assert list_replica_hosts(cluster) == {"host-0", "host-1", "added-0"}
+
+
+def test_host_that_dies_before_its_added_shard_starts_is_replaced_and_the_change_finishes():
+    cluster, deployment = create_deployment()
+    deployment.start_change(lambda layout: {"shard_count": 2})
+    assert cluster.simulator.wait_until(lambda: cluster.cluster_map.change, TIMEOUT_NS)
+    cluster.lose_host("host-2")
+    assert cluster.simulator.wait_until(lambda: not deployment.pending_count, TIMEOUT_NS)
+    assert list_replica_hosts(cluster) == {"host-0", "host-1", "added-0"} and cluster.layout.shard_count == 2
