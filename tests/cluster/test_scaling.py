@@ -10,7 +10,6 @@ from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.layout import get_role
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.workloads.generation import WorkloadOptions, generate_workload
-from tests.expected_failures import expect_failure
 
 
 def run_deployment(testbed_name, host_count, goodput):
@@ -33,21 +32,20 @@ def run_deployment(testbed_name, host_count, goodput):
 
 
 @pytest.fixture(scope="module")
-def traffic_by_size():
-    return run_deployment("reference", 330, 40_000), run_deployment("large", 1000, 133_000)
+def traffic_by_testbed():
+    sizes = {"reference": (330, 40_000), "large": (1000, 133_000), "xlarge": (3000, 426_000)}
+    return {name: run_deployment(name, *size) for name, size in sizes.items()}
 
 
-ONE_CONTROLLER = expect_failure(
-    "one controller schedules the whole testbed, and sends every herald to its own relays",
-    "large < 2 * small",
-)
-
-
+# Each testbed is 3.3 or 3.2 times the last. `reference` has only five workers, which bounds a relay's traffic there.
 @pytest.mark.parametrize(
-    "role", [pytest.param("worker", marks=ONE_CONTROLLER), pytest.param("relay", marks=ONE_CONTROLLER), "ledger"]
+    ("role", "testbeds"),
+    [
+        *((role, ("reference", "large")) for role in ("worker", "ledger")),
+        *((role, ("large", "xlarge")) for role in ("worker", "relay", "ledger")),
+    ],
 )
 @pytest.mark.parametrize("quantity", ["message_count", "peer_count"])
-def test_busiest_node_does_not_grow_with_the_cluster(traffic_by_size, role, quantity):
-    small, large = (max(getattr(item, quantity) for item in traffic[role]) for traffic in traffic_by_size)
-    # The testbed grows by a factor of 3.3.
+def test_busiest_node_does_not_grow_with_the_cluster(traffic_by_testbed, role, testbeds, quantity):
+    small, large = (max(getattr(item, quantity) for item in traffic_by_testbed[name][role]) for name in testbeds)
     assert large < 2 * small

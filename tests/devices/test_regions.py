@@ -9,6 +9,7 @@ from qlease.model.settings import Settings
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.scenario import FIRST_MAP_CHANGE_SEED, FIRST_REGIONAL_SEED, run_seed
 from tests.devices.harness import PROTOCOLS
 from tests.verify.harness import (
     assert_no_violation,
@@ -150,3 +151,8 @@ def test_failure_in_one_region_leaves_the_other_running(worker):
     cluster.start_node(worker)
     rollback_counts = finish_programs(cluster, auditor)
     assert rollback_counts[0] == 0 < min(rollback_counts[1:])
+
+
+@pytest.mark.parametrize("index", [*range(8), *range(FIRST_MAP_CHANGE_SEED, FIRST_MAP_CHANGE_SEED + 2)])
+def test_random_faults_break_no_promise(index):
+    assert_no_violation(run_seed(FIRST_REGIONAL_SEED + index).report)

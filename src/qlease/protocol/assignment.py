@@ -37,7 +37,7 @@ class _Graph(NamedTuple):
 
 
 def assign_devices(
-    testbed: Testbed, worker_count: int | None, has_own_controller: bool = True, region_count: int | None = 1
+    testbed: Testbed, worker_count: int | None, has_own_controller: bool = True, region_count: int | None = None
 ) -> tuple[tuple[int, ...], tuple[int, ...]]:
     """Return `processor_workers` and `link_workers`. A `worker_count` of None gives each processor its own worker.
 
@@ -46,7 +46,7 @@ def assign_devices(
     one region each. None is the count that `choose_region_count` returns.
     """
     processors = range(len(testbed.processors))
-    region_count = region_count or choose_region_count(testbed, worker_count)
+    region_count = region_count or (choose_region_count(testbed, worker_count) if has_own_controller else 1)
     if region_count == 1:
         has_own_controller &= worker_count != 1 and bool(testbed.links)
         executor_count = len(processors) if worker_count is None else worker_count - has_own_controller

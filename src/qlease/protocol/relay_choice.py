@@ -1,4 +1,4 @@
-"""Chooses the relays of each worker, so that a relay's peers are one region of the testbed and its border."""
+"""Chooses the relays of each worker, so that a relay's peers are one area of the testbed and its border."""
 
 import functools
 from collections import deque
@@ -12,7 +12,7 @@ _Neighbors = Mapping[int, Sequence[int]]
 def list_candidates(layout: Layout, worker: int) -> list[str]:
     """Return one forwarder on each coordinator, in this worker's order of preference.
 
-    The relays with one index serve one region. Nearby workers prefer the same ones, so frames to one worker combine.
+    The relays with one index serve one area. Nearby workers prefer the same ones, so frames to one worker combine.
     A worker without a processor uses those of an end of its first link.
     """
     neighbors, order = _analyze_workers(layout.processor_workers, layout.testbed.links)
@@ -24,8 +24,11 @@ def list_candidates(layout: Layout, worker: int) -> list[str]:
         forwarders = layout.list_ledger_replicas(first)
     else:
         relays, count = layout.list_relays(), layout.coordinator_count
-        region, first = divmod(order.index(worker) * len(relays) // len(order), count)
-        forwarders = relays[region * count : (region + 1) * count]
+        # Most runs stay within a region, so its executors are consecutive.
+        parents = [layout.parent_workers.get(executor) for executor in order]
+        order = sorted(order, key=lambda executor: parents.index(layout.parent_workers.get(executor)))
+        index, first = divmod(order.index(worker) * len(relays) // len(order), count)
+        forwarders = relays[index * count : (index + 1) * count]
     return [forwarders[(first + offset) % len(forwarders)] for offset in range(layout.coordinator_count)]
 
 

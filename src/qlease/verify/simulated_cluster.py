@@ -102,7 +102,7 @@ def build_layout(
     testbed: TestbedSpec,
     worker_count: int | None = 1,
     has_own_controller: bool = False,
-    region_count: int | None = 1,
+    region_count: int | None = None,
     **fields: Any,
 ) -> Layout:
     """Return a layout with the other `Layout` fields in `fields`. The first four are as for `assign_devices`."""

@@ -188,9 +188,10 @@ def _estimate_worker_costs(layout: Layout, traffic: Traffic) -> dict[str, Cost]:
     if layout.regional_controllers:
         crossing_share = 1 - (1 - link_counts.pop(layout.controller, 0) / len(layout.link_workers)) ** PINNED_HOP_COUNT
         pinned_traffic = TRAFFIC_BY_WORKLOAD["pinned"]
-        costs[layout.controller].append(
-            CONTROLLER_COST.estimate_node_cost(pinned_traffic, traffic.pinned_share * crossing_share)
-        )
+        crossing_cost = CONTROLLER_COST.estimate_node_cost(pinned_traffic, traffic.pinned_share * crossing_share)
+        # Every region waits for the backbone as soon as one program crosses, so it gets as much CPU time as they do.
+        regional_cost = CONTROLLER_COST.estimate_node_cost(traffic, 1 / len(link_counts))
+        costs[layout.controller].append(max(crossing_cost, regional_cost))
     for index, count in link_counts.items():
         costs[index].append(CONTROLLER_COST.estimate_node_cost(traffic, count / link_counts.total()))
     return {get_worker_name(index): Cost(*map(sum, zip(*items, strict=True))) for index, items in costs.items()}

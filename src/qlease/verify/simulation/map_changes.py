@@ -11,7 +11,7 @@ from msgspec.structs import asdict, replace
 from qlease.model.errors import ConflictError, UnavailableError
 from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.model.time_units import SECOND
-from qlease.protocol.assignment import assign_devices
+from qlease.protocol.assignment import assign_devices, can_lend_slots
 from qlease.protocol.catalog_api import ChangeMap, GetMap
 from qlease.protocol.cluster_map import ClusterMap, decode_map, encode_map
 from qlease.protocol.layout import Layout
@@ -84,7 +84,11 @@ def draw_change(random: Random, layout: Layout) -> dict[str, Any]:
     """Return new values for the testbed, or for one to three other aspects of `layout`."""
     if random.random() < TESTBED_UPDATE_PROBABILITY:
         return list_testbed_fields(layout, _draw_testbed(random, layout))
-    processor_workers, link_workers = assign_devices(Testbed(layout.testbed), random.randint(1, 4))
+    testbed, worker_count, region_count = Testbed(layout.testbed), random.randint(1, 4), 1
+    if (layout.origin or layout).regional_controllers and can_lend_slots(testbed):
+        region_count = random.randint(1, 3)
+        worker_count += 2 * region_count
+    processor_workers, link_workers = assign_devices(testbed, worker_count, region_count=region_count)
     settings = replace(
         layout.settings,
         max_running_programs=random.choice((2, 400)),

@@ -9,8 +9,9 @@ from typing import Any, Final
 import msgspec
 
 from qlease.model.settings import Settings
-from qlease.model.testbed import TestbedSpec, build_grid_links
+from qlease.model.testbed import Testbed, TestbedSpec, build_grid_links
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
+from qlease.protocol.assignment import assign_devices
 from qlease.protocol.catalog_api import SetArchivePolicy
 from qlease.protocol.layout import Layout
 from qlease.storage.replica_storage import DEFAULT_LIMITS, Limits
@@ -47,6 +48,8 @@ FIRST_LASTING_FAULT_SEED: Final = 3_000_000
 FIRST_MAP_CHANGE_SEED: Final = 100_000_000
 # From this seed on, the cluster is also a deployment whose hosts are lost, removed and upgraded, and may archive.
 FIRST_DEPLOYMENT_SEED: Final = 200_000_000
+# From this seed on, the testbed has regions, and the ranges above repeat.
+FIRST_REGIONAL_SEED: Final = 1_000_000_000
 MAP_CHANGE_TIMEOUT_NS: Final = 60 * SECOND
 # Small limits make short runs split commands, roll segments, compact the log and transfer snapshots.
 SMALL_LIMITS: Final = Limits(
@@ -70,11 +73,14 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
     """Run the scenario of `seed`. An exception of a node is reported as a violation."""
     random = Random(seed)
     layout = _draw_layout(random)
-    has_lasting_fault = FIRST_LASTING_FAULT_SEED <= seed < FIRST_MAP_CHANGE_SEED
-    if has_slow_network := FIRST_SLOW_NETWORK_SEED <= seed < FIRST_LASTING_FAULT_SEED:
+    if seed >= FIRST_REGIONAL_SEED:
+        layout = _draw_regions(layout, random)
+    index = seed % FIRST_REGIONAL_SEED
+    has_lasting_fault = FIRST_LASTING_FAULT_SEED <= index < FIRST_MAP_CHANGE_SEED
+    if has_slow_network := FIRST_SLOW_NETWORK_SEED <= index < FIRST_LASTING_FAULT_SEED:
         layout = _draw_slow_host_settings(layout, random)
         is_pooling = is_pooling or random.random() < 0.15
-    elif FIRST_CLAIM_PROTOCOL_SEED <= seed < FIRST_SLOW_NETWORK_SEED:
+    elif FIRST_CLAIM_PROTOCOL_SEED <= index < FIRST_SLOW_NETWORK_SEED:
         layout = _select_claim_protocol(layout, seed)
     if is_pooling:
         layout = _select_pooling(layout)
@@ -97,9 +103,9 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
     submissions_ns = _submit_programs(cluster, random)
     kinds = [*injector.all_kinds, *LASTING_KINDS * 3] if has_lasting_fault else injector.kinds
     operator = SimulatedOperator(cluster)
-    if seed >= FIRST_DEPLOYMENT_SEED:
+    if index >= FIRST_DEPLOYMENT_SEED:
         operator = _schedule_deployment(cluster, injector, random)
-    if seed >= FIRST_MAP_CHANGE_SEED:
+    if index >= FIRST_MAP_CHANGE_SEED:
         kinds, submissions_ns = (
             injector.all_kinds,
             _schedule_changes(cluster, injector, operator, random, submissions_ns),
@@ -167,6 +173,20 @@ def _draw_layout(random: Random) -> Layout:
     )
 
 
+def _draw_regions(layout: Layout, random: Random) -> Layout:
+    """Return `layout` on a testbed with two or three regions."""
+    row_count, column_count = random.choice(((1, 6), (2, 3), (2, 4), (6, 1), (3, 3)))
+    testbed = msgspec.structs.replace(
+        layout.testbed,
+        processor_count=row_count * column_count,
+        links=build_grid_links(row_count, column_count),
+        communication_qubits=random.choice((4, 5, 8)),
+    )
+    region_count = random.choice((2, 2, 3))
+    workers = assign_devices(Testbed(testbed), 1 + region_count * random.choice((2, 2, 3)), True, region_count)
+    return msgspec.structs.replace(layout, testbed=testbed, processor_workers=workers[0], link_workers=workers[1])
+
+
 def _draw_slow_host_settings(layout: Layout, random: Random) -> Layout:
     """Return `layout` with any claim protocol, and usually with `SLOW_HOST_SETTINGS`."""
     defaults = msgspec.structs.asdict(Settings())
@@ -201,6 +221,7 @@ def _describe_cluster(cluster: SimulatedCluster) -> str:
     layout, testbed = cluster.layout, cluster.layout.testbed
     return (
         f"{layout.coordinator_count} coordinators, {layout.shard_count} shards, {layout.worker_count} workers, "
+        f"{len(layout.regional_controllers)} regions, "
         f"{testbed.processor_count} processors with {testbed.communication_qubits} slots, {len(testbed.links)} links, "
         f"{layout.settings.claim_protocol} claims, {layout.settings.swapping} swapping, "
         f"feed-forward through the {layout.settings.feed_forward}, {layout.settings.policy}, "
