@@ -108,3 +108,37 @@ Bodies of 1 to 4 MiB are now decoded in a process, and listings are encoded in t
 Steps are bounded but not all at 10 ms. A gateway reaches 25 ms when it frees bodies of 60 MiB or accepts 400 requests at once, and the catalog 27 ms beside
 programs of 4,560 routes, each of which is 14,000 tuples. Packing routes into bytes would change stored formats. Under load, a compilation of 990,000
 random gates does not finish within 30 s on 8 cores.
+
+## Latency beside each heavy user
+
+These runs are from before the devices were replaced by the kernel.
+
+```
+taskset -c 0-7 python benchmarks/isolation.py --scale 10 --rate 12 --duration 15
+```
+
+Beside each heavy user, another submits ten Bell circuits a second. Each figure is one run of 7 to 30 s on a virtual machine, with 5 coordinators, fsync on,
+real-time priority and `time_scale` 1. Eight cores have 1 shard and 4 workers, and 32 have 5 and 16. Load is `--rate` 12 and 39, about 70% of their peaks.
+
+| Heavy user | Bell p99 on 8 cores, ms: idle/loaded/tenfold idle/tenfold loaded | On 32: loaded/tenfold idle/tenfold loaded | Longest step, ms: gateway/catalog/ledger/worker |
+|---|---|---|---|
+| `none` | 140/320/170/300 | 350/170/360 | 10/7/12/13 |
+| `noise-channels` | 170/340/220/390 | 380/250/450 | 9/8/19/15 |
+| `large-programs` | 350/440/380/540 | 590/510/740 | 17/12/89/36 |
+| `random-programs` | 230/460/400/550 | 520/430/700 | 17/9/62/21 |
+| `surface-code` | 150/330/260/540 | 400/150/390 | 16/8/31/16 |
+| `large-counts` | 140/340/290/400 | 350/150/420 | 17/8/18/15 |
+| `sampling` | 300/540/330/510 | 410/200/410 | 10/10/18/13 |
+| `few-downloads` | 280/330/190/420 | 320/140/390 | 16/8/19/14 |
+| `downloads` | 270/320/180/410 | 380/180/360 | 16/8/19/14 |
+| `pair-downloads` | 220/390/180/380 | 390/190/370 | 16/10/26/13 |
+| `followers` | 240/330/300/530 | 380/170/360 | 18/7/26/13 |
+| `listings` | 310/420/210/460 | 430/240/470 | 26/7/29/12 |
+| `status-reads` | 390/460/170/360 | 440/180/370 | 20/6/21/15 |
+| `large-bodies` | 250/440/180/550 | 350/180/360 | 25/12/26/19 |
+| `all-pairs` | 290/590/580/850 | 480/250/500 | 11/27/38/23 |
+| `data-qubits` | 570/410/540/400 | 360/480/380 | 11/11/18/12 |
+| `runaway-loop` | 360/300/140/340 | 360/150/350 | 9/7/22/14 |
+
+Idle on 32 cores at the base size, with 20 workers and 6 s per run, p99 was 130 to 480 ms. No run had an election, a rollback or a late final state. A repeat of `all-pairs`, tenfold and loaded on 8 cores, reached 950 ms. Relays' steps reached 11 ms and samplers' 32.
+On 8 loaded cores, no tenfold `random-programs` submission compiled in time to run. Unrelated jobs on the same cores can push p99 beyond 1 s.

@@ -69,7 +69,7 @@ holds ranges. An error after a conditioned gate occurs only in some shots and ca
 therefore never runs on a copy. Terminal measurements are planned last, because a later move would make the sampler branch.
 
 ## Measurements
-`benchmarks/algorithms.py`, as written → optimized, under the conditions in `docs/optimization.md`. Against 0.3.0 on the same
+`benchmarks/algorithms.py`, as written → optimized, under the conditions of the last section. Against 0.3.0 on the same
 machine (3 runs, not alternated, without sampling), turnaround fell 4.3 times on 2 processors and 5.1 on 4.
 
 On 2 processors, where each remote gate took one pair:
@@ -121,6 +121,19 @@ Without files, the script runs generated circuits with one ideal outcome. Its sh
 
 ## What it costs
 The `algorithms` workload compiles in about 100 ms per program instead of 17 ms. With the default 15 compiler processes
-that lowers the peak, although the links are almost idle; `docs/optimization.md` has the figures. A third of the work per
+that lowers the peak, although the links are almost idle; the last section has the figures. A third of the work per
 pair saved a quarter of that time and cost 4% of the pairs on the development set, so it was rejected. A cache of plans
 would help repeated circuits and was not built.
+
+## Conditions, and the peak rate
+
+These were measured on 0.4.0 or 0.5.0, before the devices were replaced.
+
+`python benchmarks/algorithms.py FILE...` runs each circuit alone, as written→optimized. These are medians of 3 runs on an
+embedded `reference` cluster, on 32 busy cores with fsync on, for 2; 4 processors. Turnaround includes compilation. The
+circuits are from MQT Bench 2.3.0 and QASMBench. Pairs are counted for one hop, as are those of DISQCO,
+which has the same balance rule and took 3 to 927 s. Reductions are geometric means.
+
+Compilation limits the peak rate of small programs. On 32 idle cores, `qlease bench algorithms --rate 300 --duration 20`
+completed 693,000 programs per hour (662,000 to 766,000 in 3 runs). With `--optimize`, its 15 compiler processes allowed
+467,000 (435,000 to 468,000), with a twelfth of the pairs each.

@@ -40,3 +40,19 @@ The leader used 3.6 to 6 cores at 1,024 in flight and the clients under 0.25 eac
 Publish the better configuration and build of each peer. Publish etcd's batched figure as well, although it is higher than
 anything that qlease reports: leaving it out would suggest that a faster consensus protocol explains the difference, when
 batching does. Neither distribution offered etcd 3.5 or later, and the page says so.
+
+## SimQN
+
+SimQN was missing from the first comparison, and is about 40 times faster than SimulaQron and 100 times faster than SeQUeNCe.
+`benchmarks/simqn_peer.py` gives it the 180 links of `reference`, draws each herald's attempt count from a geometric distribution, and uses each pair for
+one independent gate. The runs had one core of a loaded machine, so the figures are per second of CPU time, for seeds 1 to 3.
+
+| Events made by | Density matrices, outcome checked | Werner pairs, no state |
+|---|---|---|
+| SimQN's `func_to_event` | 1,632; 1,393; 1,165 | 5,414; 4,022; 3,975 |
+| One subclass of `Event` | 2,605; 2,038; 2,347 | 33,145; 31,534; 41,911 |
+
+The first row was my first attempt, and would have flattered qlease eightfold: `func_to_event` defines a class in every call. The script also leaves out
+SimQN's channels and applications, which favors the peer. No outcome was wrong. Without corrections 1,148 of 2,238 were, so the check works.
+
+SimQN is under the GPL. The script runs in its own environment, and qlease does not depend on it.

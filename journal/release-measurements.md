@@ -1,6 +1,6 @@
-# Measurements for 0.4.0
+# Measurements for 0.4.0 and 0.5.0
 
-Every run behind `docs/performance.md`. The machine was an otherwise idle virtual one with 32 AMD EPYC vCPUs: 5 coordinators, fsync on,
+Every run behind the published figures of those releases. The machine was an otherwise idle virtual one with 32 AMD EPYC vCPUs: 5 coordinators, fsync on,
 `time_scale` 1, `reference`. Rounds alternated, 0.3.0 (26378e9: 5 shards, 16 workers, 86 processes) first. The bounds of
 `mixed`, `deep` and `all-pairs` changed between the versions, so both got the same `--rate`. Peak runs had 200 running and 20
 queued programs. To save time, 0.3.0 had shorter windows, no audit, and `--no-drain` on `pinned` and `mixed`. No checked answer was
@@ -101,3 +101,44 @@ trials, because their progress lines displaced the rest of the output. The secon
 
 Lone programs used seeds 101 and 102, and turnaround under load seed 202, so that series 1 and 2 above give the shares. `mixed` on the grid is no faster than with 0.4.0, although the simulator
 gained 3% and short windows with more workers gained 3 to 10%. Thirty minutes at peak, `wide` and 8 cores were not measured again.
+
+## The figures that were published with 0.5.0
+
+They were measured on 0.5.0, or the earlier commit that it names, on 32 cores with 5 coordinators, 5 shards, 20 workers, fsync on and `time_scale` 1,
+with `benchmarks/run_matrix.py` and `benchmarks/alone.py`.
+An asterisk marks the round that waited 800 vCPU-seconds for the machine's host; the others waited at most 103.
+
+In one run of 60 s each, `mixed` made 41,332/s on the `random` topology (target 50,000) and 30,052/s on `hub-heavy` (target 36,000).
+Commit d740805 made 43,780/s of `adjacent` on 8 cores (1 shard, 4 workers, one run of 20 s).
+
+### Turnaround
+
+Turnaround runs from submission to the last result. Sampling follows it. Shares compare with earlier runs of 0.3.0 on the same seeds.
+
+Alone: the sum of four programs of up to 5,000 operations on an idle cluster, with another seed in each run. Circuits that already fill their links gain nothing over 0.3.0.
+
+| Workload | Seconds | Share of 0.3.0's, % | Target, % |
+|---|---|---|---|
+| `adjacent` | 2.03\*; 2.27 | 42; 51 | 45 |
+| `all-pairs` | 4.04\*; 4.70 | 50; 53 | 40 |
+| `deep` | 9.94\*; 11.34 | 49; 51 | 50 |
+| `pinned` | 8.81\*; 11.01 | 48; 49 | 50 |
+
+Under load: one run with a window of 20 s, at 70% of 0.3.0's peak. No program was refused. Cells are p50 / p99, and the target is 50% / 60%.
+
+| Workload | Seconds | Share, % | Sampling, s |
+|---|---|---|---|
+| `adjacent`, 37 programs/s | 1.20 / 4.70 | 52 / 42 | 0.03 / 0.07 |
+| `mixed`, 21 programs/s | 1.42 / 13.4 | 41 / 63 | 0.04 / 0.12 |
+
+### Thirty minutes of load
+
+```sh
+taskset -c 16-31 qlease bench adjacent --burst 200 --rate 30 --duration 1800 --warm-up 10 \
+    --set max_running_programs=200 --data-dir DIR
+python benchmarks/memory.py DIR    # meanwhile
+```
+
+Commit f23f0f7 ran below its peak on 16 cores that other jobs shared, with 2 shards and 8 workers. Goodput was 41,705/s, and all 54,149
+programs gave the right answer. Memory stayed flat: the largest ledger replica had 204, 221 and 216 MiB at minutes 1, 15
+and 29, and no worker exceeded 54 MiB. The data directory grew to 28 GiB. It was not audited.

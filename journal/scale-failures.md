@@ -73,3 +73,25 @@ it leaves the gateways' own limits in place, so it is milder than having no admi
 
 The catalog was suspected too. Admission and dispatch took 0.45 to 0.55 of a core at 190 submissions/s, so it was left alone.
 The slowdown of 1.94 is close to its limit, and 1 s of it is still submit latency.
+
+## `queueing-delay` on real processes
+
+These runs are from before the devices were replaced by the kernel.
+
+A late correction rolls its program back and counts once, so the share on time stays high. The bursts also slow commits, which costs goodput in both runs; the cause of the rollbacks in `bursts` is not known. They use node credentials, so no client can send them. Single runs of
+`qlease experiment queueing-delay` on 32 otherwise idle cores:
+
+| | Target | `control` | `bursts` | `default` |
+|---|---|---|---|---|
+| Corrections on time | 99.9% | 99.24% | 99.97% | 100% |
+| Remote operations/s | | 10,556 | 28,840 | 36,886 |
+| Rollbacks | | 2,591 | 313 | 0 |
+
+## Why the runs have their shape
+
+- **`duplicate-consumption`.** A worker resends only what the new leader has not acknowledged, so its retries rarely repeat a committed report. The simulated
+  runs therefore also replay recent reports after each fault. No setting removes deduplication.
+- **`queueing-delay`.** A leader lets corrections pass listings and estimates, so `bursts` adds status requests that occupy every ledger replica for 250 of each 400 ms.
+  In the simulator, pauses of the leader stand for them, because computation takes no virtual time.
+- **`failover`.** The control is a pause, because after a kill the closed connections would start the election at once. Goodput has recovered when every shard has acknowledged an operation
+  under a live leader, and both the last 100 ms and the following second reach 90% of the rate before the fault.
