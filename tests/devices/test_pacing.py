@@ -1,9 +1,9 @@
-from qlease.devices.pacing import LOADED_LOOKAHEAD_NS, Pacing
+from qlease.devices.pacing import Pacing
 from qlease.ledger.finality import MIN_REPORT_MARGIN_NS, compute_timeouts
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.model.time_units import MILLISECOND, SECOND
-from qlease.protocol.pacing import MAX_HOLD_NS, MAX_REPORT_INTERVAL_NS
+from qlease.protocol.pacing import LOADED_LOOKAHEAD_NS, MAX_HOLD_NS, MAX_REPORT_INTERVAL_NS
 
 
 def test_lookahead_of_a_very_slow_host_leaves_reports_within_the_timeout_of_a_shard():

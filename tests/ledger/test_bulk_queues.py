@@ -66,6 +66,7 @@ def run_local_programs(deadlines_s):
 def test_a_loose_deadline_does_not_widen_the_lease_window_and_a_tight_one_is_met():
     (lone_s,), shared_s = run_local_programs([None]), run_local_programs([None] * 12)
     assert min(shared_s) > 4 * lone_s
-    *loose_s, tight_s = run_local_programs([1e4] * 11 + [3 * lone_s])
+    # Admission allows for the slowest lease cycle, so it refuses a deadline near `lone_s`.
+    *loose_s, tight_s = run_local_programs([1e4] * 11 + [15])
     assert min(loose_s) > 4 * lone_s
     assert tight_s < 3 * lone_s

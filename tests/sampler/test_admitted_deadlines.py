@@ -161,7 +161,7 @@ def test_deadline_is_met_although_later_programs_reach_the_sampler_first(name):
 
 
 def test_small_deadline_is_admitted_and_met_while_a_large_one_is_sampled():
-    programs = [Program("large", 15, 20.5), Program("small", 0.01, 2, remote_count=40)]
+    programs = [Program("large", 15, 20.7), Program("small", 0.01, 2, remote_count=40)]
     end_times_s = run_programs(programs)
     assert (len(end_times_s), list_late_programs(programs, end_times_s)) == (2, [])
 

@@ -4,6 +4,7 @@ from collections import Counter
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
@@ -363,6 +364,8 @@ def test_deadline_counts_the_sampling_of_admitted_programs_that_still_run():
 def test_deadline_on_fast_links_allows_for_the_time_of_real_workers():
     spec = build_line_spec(4, success_probability=1.0, time_scale=0.01)
     demand = build_demand(pinned=(0, 3), remote_count=38_400, depth=600, deadline_s=1.5)
+    # The lease window must not be the limit.
+    demand = replace(demand, operation_count=38_400)
     assert Scheduler(spec).admit_program("user", demand).is_running
     scheduler = Scheduler(spec)
     scheduler.network.model.has_real_hosts = True
@@ -390,7 +393,7 @@ def test_deadline_is_refused_under_load():
 
 def test_admitted_deadline_is_protected_from_later_programs():
     scheduler = Scheduler(build_line_spec(2))
-    urgent = scheduler.admit_program("urgent", build_demand(deadline_s=2.45))
+    urgent = scheduler.admit_program("urgent", build_demand(deadline_s=2.61))
     with pytest.raises(OverloadedError, match="to its deadline"):
         scheduler.admit_program("other", build_demand(deadline_s=100.0))
     assert scheduler.admit_program("light").is_running and urgent.delay_allowance_ns == 0

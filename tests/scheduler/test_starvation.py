@@ -70,11 +70,11 @@ def test_program_with_long_steps_finishes_although_it_is_preempted_after_each(st
 
 def test_link_hold_refuses_only_the_deadlines_that_would_extend_the_wait():
     scheduler = Scheduler(build_line_spec(6))
-    first = scheduler.admit_program("ada", build_demand(pinned=(0, 1), remote_count=10_000, deadline_s=35.0))
+    first = scheduler.admit_program("ada", build_demand(pinned=(0, 1), remote_count=10_000, deadline_s=35.2))
     waiting = scheduler.admit_program("bob", FLOOD)
     run_for(scheduler, 2.5)
     assert not waiting.is_running
-    tight = build_demand(pinned=(2, 3), deadline_s=2.5)
+    tight = build_demand(pinned=(2, 3), deadline_s=2.7)
     # This one is due before `first` ends.
     scheduler.finish_programs(scheduler.admit_program("carol", tight), elapsed_s=0)
     scheduler.table.set_remaining_fraction(first, 0.01)

@@ -16,6 +16,8 @@ from tests.verify.harness import build_line_testbed
 
 # What a deadline allows for the failure of a coordinator, with the default settings and several coordinators.
 FAILOVER_S = 0.515
+# The most that it allows for the lookahead and the pacing under load.
+MAX_LOAD_DELAY_S = 0.27
 
 
 def build_submission(hop_count, width, depth, local_layer_count=0, first_processor=0):
@@ -52,7 +54,7 @@ def test_tightest_admitted_deadline_is_met(shape, other_count, coordinator_count
     status = job.status
     assert status.state == "completed"
     available_s = status.deadline_s - reserve_s
-    assert available_s / 3 < status.finished_at - status.submitted_at <= available_s
+    assert (available_s - MAX_LOAD_DELAY_S) / 3 < status.finished_at - status.submitted_at <= available_s
 
 
 @pytest.mark.parametrize("shape", [(1, 1, 300), (1, 20, 20), (1, 10, 270)], ids=["chain", "wide", "long"])
@@ -195,6 +197,33 @@ def test_tightest_deadline_allows_for_the_variance_of_a_slow_pair():
     for _ in range(150):
         assert measure_lateness_s(cluster, job) <= 0
         job = cluster.submit(job.program, at_ns=cluster.time_ns + SECOND // 2)
+
+
+@pytest.mark.parametrize("shape", [(1, 1, 1), (1, 20, 1, 1500)], ids=["one gate", "mostly local"])
+def test_tightest_deadline_allows_for_the_lookahead_and_pacing_that_load_on_other_links_causes(shape):
+    cluster = SimulatedCluster(build_layout(build_line_testbed(32), 2, coordinator_count=1))
+    for index in range(28):
+        cluster.submit(build_submission(1, 8, 600, first_processor=2 + index), f"other-{index}")
+    cluster.run_until(3 * SECOND)
+    assert measure_lateness_s(cluster, submit_with_tightest_deadline(cluster, build_submission(*shape))) <= 0
+
+
+@pytest.mark.parametrize(
+    ("fields", "shape"),
+    [
+        ({"communication_qubits": 4}, (3, 10, 30, 0, 2)),
+        ({"communication_qubits": 4}, (2, 10, 40, 0, 1)),
+        ({"success_probability": 1.0, "link_delay_us": 2000}, (1, 20, 40, 0, 3)),
+    ],
+    ids=["swaps on the backbone", "swaps in a region", "long link between regions"],
+)
+def test_tightest_deadline_allows_for_the_slots_that_a_later_program_takes_to_the_backbone(fields, shape):
+    cluster = SimulatedCluster(build_layout(build_line_testbed(8, **fields), 5, region_count=2, coordinator_count=1))
+    cluster.wait_until_ready()
+    job = submit_with_tightest_deadline(cluster, build_submission(*shape))
+    source = 'OPENQASM 3; include "stdgates.inc"; qubit[2] q; cx q[0], q[1]; delay[20s] q; cx q[0], q[1];'
+    cluster.submit(Submission(source, partition=(1, 6), pinned=True, shots=0), "other")
+    assert measure_lateness_s(cluster, job) <= 0
 
 
 def test_tightest_deadline_is_met_on_fast_links():

@@ -19,9 +19,10 @@ from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 from qlease.protocol.layout import Layout, get_worker_name
 from qlease.protocol.ledger_api import ShardStatus
 from qlease.protocol.node import Environment
+from qlease.protocol.storage_usage import estimate_disk_bytes
 from qlease.raft.replica import Replica
 from qlease.runtime.rpc.client import RequestClient, compute_probe_interval_ns
-from qlease.scheduler.admission.conditions import estimate_circuit_bytes, estimate_disk_bytes
+from qlease.scheduler.admission.conditions import estimate_circuit_bytes
 from qlease.scheduler.admission.decision import Admission
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.network import Network

@@ -9,11 +9,8 @@ from qlease.ledger.finality import compute_max_lookahead_ns, compute_min_lookahe
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
+from qlease.protocol.pacing import FULL_LOAD_HERALD_RATE, LOADED_LOOKAHEAD_NS
 
-# From this many heralds per second, the lookahead is at least `LOADED_LOOKAHEAD_NS`. A longer one has fewer turns, and
-# tolerates longer stalls. It adds as much to the wait of each program, which matters only on an idle testbed.
-FULL_LOAD_HERALD_RATE: Final = 10_000
-LOADED_LOOKAHEAD_NS: Final = 120 * MILLISECOND
 # The lead allows for a recent stall up to this long. The lookahead allows for a longer one.
 MAX_LEAD_STALL_NS: Final = 35 * MILLISECOND
 # The time in which the remembered stall and load fall by half.

@@ -4,6 +4,7 @@ A frame and a log entry cost more CPU time than the rows in them, so a loaded sh
 longer there too, which keeps the batching delay at a few percent of their turnaround. See journal/ledger-cpu.md.
 """
 
+import functools
 import math
 from typing import Final, NamedTuple
 
@@ -36,6 +37,12 @@ MIN_WINDOW_DIVISOR: Final = 8
 DEADLINE_SAFETY_FACTOR: Final = 1.2
 # A report, its commit and the next lease's commit.
 _SLOWEST_LEASE_CYCLE_NS: Final = MAX_REPORT_INTERVAL_NS + 2 * MAX_HOLD_NS
+# From this many heralds per second, a controller's lookahead is at least `LOADED_LOOKAHEAD_NS`. A longer one has fewer
+# turns, and tolerates longer stalls. It adds as much to each program's wait, which matters only on an idle testbed.
+FULL_LOAD_HERALD_RATE: Final = 10_000
+LOADED_LOOKAHEAD_NS: Final = 120 * MILLISECOND
+# The backbone computes about this much further ahead than the regions' controllers.
+BACKBONE_DELAY_NS: Final = 100 * MILLISECOND
 
 
 class ShardPacing(NamedTuple):
@@ -89,15 +96,27 @@ def compute_lease_window(settings: Settings, run_count: int, user_run_count: int
     return min(window, max(user_share, settings.lease_window // MIN_WINDOW_DIVISOR, 1))
 
 
+@functools.lru_cache(8)
+def compute_loaded_lookahead_ns(testbed: Testbed) -> int:
+    """Return the controller's lookahead while every link generates pairs. A new lease takes effect that much later."""
+    herald_rate = sum(SECOND / link.mean_generation_ns for link in testbed.links)
+    return round(min(herald_rate / FULL_LOAD_HERALD_RATE, 1) * LOADED_LOOKAHEAD_NS)
+
+
+def compute_slowest_cycle_ns(testbed: Testbed) -> int:
+    """Return the time from an operation until the lease that waited for its commit takes effect, under any load."""
+    round_trip_ns = testbed.scale(testbed.spec.coordinator_round_trip_ms[1] * MILLISECOND)
+    return _SLOWEST_LEASE_CYCLE_NS + compute_loaded_lookahead_ns(testbed) + round_trip_ns
+
+
 def compute_deadline_window(settings: Settings, testbed: Testbed, demand: Demand) -> int:
-    """Return the lease window that a program keeps however many runs its user has, or 0 without a deadline.
+    """Return the lease window that a program keeps however many runs its shard has, or 0 without a deadline.
 
     It is the least with which waits for leases, at the slowest pacing, fit in the safety margin of the deadline.
     """
     if demand.deadline_s is None:
         return 0
-    round_trip_ns = testbed.scale(testbed.spec.coordinator_round_trip_ms[1] * MILLISECOND)
-    cycle_s = (_SLOWEST_LEASE_CYCLE_NS + round_trip_ns) / SECOND
+    cycle_s = compute_slowest_cycle_ns(testbed) / SECOND
     cycle_count = demand.deadline_s * (1 - 1 / DEADLINE_SAFETY_FACTOR) / cycle_s
     return min(math.ceil(demand.operation_count / max(cycle_count, 1)), compute_lease_window(settings, 1))
 
@@ -111,7 +130,8 @@ def estimate_barrier_ns(testbed: Testbed, demand: Demand) -> int:
     # The last remote operation commits after its correction.
     correction_count = bool(demand.edges)
     if demand.deadline_s is not None:
-        return _SLOWEST_LEASE_CYCLE_NS + (1 + correction_count) * max(round_trips_ns)
+        hosts_ns = _SLOWEST_LEASE_CYCLE_NS + compute_loaded_lookahead_ns(testbed)
+        return hosts_ns + (1 + correction_count) * max(round_trips_ns)
     pacing = choose_pacing(1, 1, 0)
     hosts_ns = pacing.report_interval_ns // 2 + pacing.hold_ns
     return hosts_ns + max(round_trips_ns) + correction_count * min(round_trips_ns)

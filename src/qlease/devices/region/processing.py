@@ -11,12 +11,13 @@ from qlease.devices.kernel import tables
 from qlease.devices.kernel.executor import Executor
 from qlease.devices.kernel.tables import Records
 from qlease.devices.messages import SchedulePart
-from qlease.devices.pacing import EXECUTOR_HOLD_SHARE, LOADED_LOOKAHEAD_NS, MAX_LEAD_STALL_NS, RELAY_HOLD_SHARE
+from qlease.devices.pacing import EXECUTOR_HOLD_SHARE, MAX_LEAD_STALL_NS, RELAY_HOLD_SHARE
 from qlease.devices.region import reporting, tracing
 from qlease.devices.region.grouping import group_rows, select_rows
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
 from qlease.model.timing import compute_max_age_ns, compute_usable_lifetime_ns
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
+from qlease.protocol.pacing import LOADED_LOOKAHEAD_NS
 from qlease.protocol.reports import RunPlan
 
 # A step whose messages are this much later than a pair lifetime has lost one.

@@ -221,9 +221,7 @@ class RunController:
         settings, run_count = self._layout.settings, len(self._live_runs)
         window = compute_lease_window(settings, run_count, max(user_run_counts[program.record.user], 1))
         testbed = self._layouts.get_view(program.record.testbed_version).testbed
-        if (deadline_window := compute_deadline_window(settings, testbed, program.compiled.demand)) > window:
-            return min(deadline_window, compute_lease_window(settings, run_count))
-        return window
+        return max(window, compute_deadline_window(settings, testbed, program.compiled.demand))
 
     def _end_run(self, program: Program) -> None:
         if program.record.run is not None:

@@ -6,7 +6,6 @@ from dataclasses import dataclass, field
 
 from qlease.ledger.memory import estimate_state_bytes
 from qlease.model.errors import OverloadedError, Resource
-from qlease.model.program import Demand
 from qlease.model.settings import Settings
 from qlease.protocol.low_disk import LOW_DISK_REMEDY, compute_usable_bytes
 from qlease.scheduler.reservations.program import ScheduledProgram
@@ -15,21 +14,8 @@ from qlease.scheduler.reservations.table import ProgramTable
 MIN_RETRY_AFTER_S = 1.0
 MAX_RETRY_AFTER_S = 60.0
 _MIB = 1 << 20
-# Stored bytes of a program, its results and its pairs. A remote operation of one hop takes about 45.
-_DISK_BYTES_PER_OPERATION = 8
-_DISK_BYTES_PER_REMOTE_OPERATION = 64
 # New data is also in a replica's log and in its database's write-ahead log, which together hold about this much.
 _MAX_TRANSIENT_BYTES = 192 * _MIB
-
-
-def estimate_disk_bytes(demands: Iterable[Demand]) -> int:
-    """Return what the results of programs add to one copy of the ledger."""
-    return sum(
-        demand.output_bytes
-        + _DISK_BYTES_PER_OPERATION * demand.operation_count
-        + _DISK_BYTES_PER_REMOTE_OPERATION * demand.remote_operation_count
-        for demand in demands
-    )
 
 
 def estimate_circuit_bytes(programs: Iterable[ScheduledProgram]) -> int:

@@ -22,6 +22,7 @@ from qlease.scheduler.admission.estimate import (
     add_network_time_s,
     estimate_host_time_s,
     estimate_lease_time_s,
+    estimate_load_delay_s,
     estimate_network_time_s,
     estimate_reserve_s,
     estimate_run_time_s,
@@ -72,9 +73,10 @@ class DeadlineChecker:
                 f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the program needs {needed_s:.3g} s "
                 f"with a safety margin (dependency chain {footprint.chain_s:.3g} s, busiest link "
                 f"{(footprint.work_s * footprint.delay_factors).max(initial=0):.3g} s, "
-                f"lease window {estimate_lease_time_s(network, demand):.3g} s, "
+                f"lease window {estimate_lease_time_s(network, demand, footprint):.3g} s, "
                 f"workers {estimate_host_time_s(network, demand, [footprint]):.3g} s, "
-                f"sampling {demand.sampling_cost_s:.3g} s, failover {network.model.failover_ns / SECOND:.3g} s)"
+                f"sampling {demand.sampling_cost_s:.3g} s, failover {network.model.failover_ns / SECOND:.3g} s, "
+                f"delays under load {estimate_load_delay_s(network, footprint):.3g} s)"
                 f"{self._describe_sampling_remedy(demand, 1, needed_s - deadline_s)}"
             )
         if count == 1:

@@ -2,13 +2,13 @@
 
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Demand
+from qlease.protocol.storage_usage import estimate_disk_bytes
 from qlease.scheduler.admission.batch_planner import ProgramSequence
 from qlease.scheduler.admission.conditions import (
     MAX_RETRY_AFTER_S,
     Conditions,
     build_refusal,
     estimate_circuit_bytes,
-    estimate_disk_bytes,
 )
 from qlease.scheduler.admission.deadlines import DeadlineChecker
 from qlease.scheduler.admission.memory import MemoryBudget

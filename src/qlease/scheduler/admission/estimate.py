@@ -5,10 +5,20 @@ from collections.abc import Sequence
 import numpy as np
 from scipy.special import gammainccinv
 
+from qlease.ledger.finality import compute_min_lookahead_ns
 from qlease.model.program import Demand
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.estimates import AdmissionEstimate, RuntimeCosts
-from qlease.protocol.pacing import DEADLINE_SAFETY_FACTOR, choose_pacing, compute_lease_window, compute_path_ns
+from qlease.protocol.pacing import (
+    BACKBONE_DELAY_NS,
+    BUSIEST_PACING,
+    DEADLINE_SAFETY_FACTOR,
+    choose_pacing,
+    compute_lease_window,
+    compute_loaded_lookahead_ns,
+    compute_path_ns,
+    compute_slowest_cycle_ns,
+)
 from qlease.scheduler.admission.sampling_deadlines import compute_sampling_reserve_s
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.load import Load
@@ -53,13 +63,16 @@ def _estimate_device_time_s(network: Network, footprint: Footprint, competing_s:
     return float(np.linalg.norm([footprint.max_chain_s, resource_s], _NORM_EXPONENT))
 
 
-def estimate_lease_time_s(network: Network, demand: Demand) -> float:
+def estimate_lease_time_s(network: Network, demand: Demand, footprint: Footprint) -> float:
     """Return the time that the lease window alone takes. It dominates when nearly all operations are local.
 
     The window advances once per cycle of a report, its commit, the next lease's commit and a round trip.
+    A deadline must hold under any later load, so it counts the slowest cycle.
     """
     pacing = choose_pacing(1, 1, 0)
     cycle_s = (pacing.report_interval_ns + 2 * pacing.hold_ns) / SECOND + 2 * float(network.one_way_delay_s.max())
+    if demand.deadline_s is not None:
+        cycle_s = (compute_slowest_cycle_ns(network.testbed) + footprint.spans_regions * BACKBONE_DELAY_NS) / SECOND
     return max(demand.operation_count / compute_lease_window(network.model.settings, 1) - 1, 0) * cycle_s
 
 
@@ -73,7 +86,7 @@ def estimate_run_time_s(network: Network, demand: Demand, footprint: Footprint, 
     """Return `estimate_duration_s`, extended where the lease window or the workers also limit the program."""
     bounds_s = [
         estimate_duration_s(network, footprint, load, demand.phase_factor),
-        estimate_lease_time_s(network, demand),
+        estimate_lease_time_s(network, demand, footprint),
     ]
     return max(float(np.linalg.norm(bounds_s, _NORM_EXPONENT)), estimate_host_time_s(network, demand, [footprint]))
 
@@ -100,7 +113,8 @@ def add_network_time_s(network: Network, demand: Demand, footprint: Footprint, r
 def estimate_reserve_s(network: Network, demand: Demand, footprint: Footprint, run_time_s: float) -> float:
     """Return what a deadline must allow beyond `DEADLINE_SAFETY_FACTOR` times `run_time_s`.
 
-    That is the sampling, one failover, and the upper tail of the generation times where the factor does not cover it.
+    That is the sampling, one failover, the delays of loaded hosts, and the upper tail of the generation times where the
+    factor does not cover it.
     """
     tail_s = 0.0
     if pair_s := footprint.max_pair_s:
@@ -108,7 +122,16 @@ def estimate_reserve_s(network: Network, demand: Demand, footprint: Footprint, r
         count = max(min(run_time_s / pair_s, demand.remote_operation_count), 1)
         tail_s = pair_s * (float(gammainccinv(count, _GENERATION_OVERRUN_PROBABILITY)) - count)
     uncovered_s = max(tail_s - (DEADLINE_SAFETY_FACTOR - 1) * run_time_s, 0)
-    return compute_sampling_reserve_s(demand.sampling_cost_s, network.model.failover_ns / SECOND) + uncovered_s
+    sampling_s = compute_sampling_reserve_s(demand.sampling_cost_s, network.model.failover_ns / SECOND)
+    return sampling_s + estimate_load_delay_s(network, footprint) + uncovered_s
+
+
+def estimate_load_delay_s(network: Network, footprint: Footprint) -> float:
+    """Return what other programs can add to a start and an end: the controller's lookahead and the slowest pacing."""
+    testbed = network.testbed
+    lookahead_ns = max(compute_loaded_lookahead_ns(testbed), compute_min_lookahead_ns(testbed, network.model.settings))
+    lookahead_ns += footprint.spans_regions * BACKBONE_DELAY_NS
+    return (lookahead_ns + BUSIEST_PACING.report_interval_ns + BUSIEST_PACING.hold_ns) / SECOND
 
 
 def build_estimate(

@@ -26,7 +26,8 @@ class Footprint:
     pairs. `route_shares` has the resources and the profile of each route, and the number of operations that take it.
 
     A remote operation takes `visits[i]` pairs of `resources[i]` on average. One on the chain takes `step_s` on an idle
-    testbed, and the program has `parallelism` remote operations for each of those.
+    testbed, and the program has `parallelism` remote operations for each of those. Its processors and routes are in
+    `regions`.
     """
 
     processors: IntArray
@@ -46,6 +47,16 @@ class Footprint:
     visits: FloatArray
     step_s: float
     parallelism: float
+    regions: tuple[int, ...]
+
+    @property
+    def spans_regions(self) -> bool:
+        return len(self.regions) > 1
+
+    @property
+    def is_ordered_by_deadline(self) -> bool:
+        """Whether a link serves its requests and others by deadline. Bookings and the backbone's periods go first."""
+        return self.mean_hop_count <= 1 and not self.spans_regions
 
     @property
     def utilization(self) -> FloatArray:
@@ -64,8 +75,8 @@ class Footprint:
 
     @property
     def queue_share(self) -> float:
-        """The share of its work that a deadline's request must overtake: one step, or all if it makes bookings."""
-        return 1.0 if self.mean_hop_count > 1 else self.step_s / max(self.chain_s, 1e-9)
+        """The share of its work that a deadline's request must overtake: one step, or all if it goes first."""
+        return self.step_s / max(self.chain_s, 1e-9) if self.is_ordered_by_deadline else 1.0
 
     @property
     def queue_s(self) -> FloatArray:
@@ -82,7 +93,9 @@ class FootprintBuilder:
         self._network = network
         self._demand = demand
         self._processors = processors
+        self._model = network.model if demand.deadline_s is None else network.model.guaranteed
         self._swapping = network.model.choose_swapping(demand.options)
+        self._passed_processors = set(processors)
         self._works_s: defaultdict[int, float] = defaultdict(float)
         # By route, the time of one operation and the number of those.
         self._pair_times_s: list[tuple[float, float]] = []
@@ -93,12 +106,13 @@ class FootprintBuilder:
         self._has_alternative_routes = False
 
     def add_edge(self, routes: tuple[Route, ...], operation_count: int) -> None:
-        model, works_s, first_processor = self._network.model, self._works_s, self._network.link_count
+        model, works_s, first_processor = self._model, self._works_s, self._network.link_count
         self._operation_count += operation_count
         self._has_alternative_routes |= len(set(routes)) > 1
         for route, repeat_count in Counter(routes).items() if len(routes) > 1 else [(routes[0], 1)]:
             profile = model.get_profile(route, self._swapping)
             share = operation_count * repeat_count / len(routes)
+            self._passed_processors.update(route)
             resources = [*profile.links, *(first_processor + processor for processor in route)]
             for resource, work_s in zip(resources, profile.work_s, strict=True):
                 works_s[resource] += share * work_s
@@ -140,6 +154,7 @@ class FootprintBuilder:
             visits=work_s / network.service_s[resources] / divisor,
             step_s=chain_s / max(demand.remote_depth, 1),
             parallelism=demand.parallelism,
+            regions=tuple(sorted({network.model.processor_regions[index] for index in self._passed_processors})),
         )
 
 

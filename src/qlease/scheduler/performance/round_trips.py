@@ -15,9 +15,11 @@ class RoundTrips:
     def __init__(self, testbed: Testbed) -> None:
         self.controller_ns = np.zeros(len(testbed.processors), np.int64)
         self.relays_ns = np.zeros(len(testbed.processors), np.int64)
+        self.revision = 0
 
     def update_values(self, layout: Layout, statuses: Mapping[int, WorkerStatus]) -> None:
         hosts = layout.processor_workers
+        self.revision += 1
         self.relays_ns[:] = [statuses[worker].relay_round_trip_ns if worker in statuses else 0 for worker in hosts]
         self.controller_ns[:] = [
             _get_round_trip_ns(statuses, *workers) for workers in zip(hosts, layout.processor_controllers, strict=True)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from qlease.model.program import RunOptions
 from qlease.model.settings import Settings
-from qlease.model.slots import compute_booking_limit, compute_slot_share
+from qlease.model.slots import build_backbone_testbed, compute_booking_limit, compute_slot_share
 from qlease.model.swapping import Swapping, choose_generation_step, choose_swapping
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND, SECOND
@@ -94,6 +94,11 @@ class RouteModel:
         self._get_booking_limit = functools.cache(functools.partial(compute_booking_limit, testbed))
         self._get_link_factor = functools.cache(functools.partial(compute_link_factor, testbed, settings))
         self._get_profile = functools.lru_cache(_CACHED_ROUTE_COUNT)(self._compute_profile)
+
+    @functools.cached_property
+    def guaranteed(self) -> "RouteModel":
+        """The model for deadlines. With regions, any run may be left with half of each processor's slots."""
+        return self if self.region_count == 1 else RouteModel(build_backbone_testbed(self.testbed), self.settings)
 
     def get_profile(self, route: Route, swapping: Swapping | None = None) -> RouteProfile:
         return self._get_profile(route, swapping if swapping and len(route) > 2 else self.default_swapping)

@@ -44,6 +44,8 @@ class DeadlineGuard:
         self._time_scale = network.testbed.spec.time_scale
         self._idle_load = Load(network)
         self._run_times_s: dict[Footprint, float] = {}
+        # The reservations of the last schedule, by all that they depend on.
+        self._reservations: dict[tuple[object, ...], Reservation] = {}
         self._schedule = DeadlineSchedule(network, [])
         self._batch_indexes: dict[BatchKey, int] = {}
         self._revision = (table.deadline_revision, self.sampling.revision)
@@ -227,10 +229,14 @@ class DeadlineGuard:
         for program in self._table.list_with_deadline():
             if program.due_at_s >= self.now_s:
                 batches[get_batch_key(program)].append(program)
+        previous, self._reservations = self._reservations, {}
         for members in batches.values():
             plans = [(member, member.plan) for member in members if member.plan is not None]
             placed = [(p, plan) for p, plan in plans if p.has_started or p in p.sequence[:1]] or plans[:1]
             counts = [max(len(member.sequence), 1) for member, _ in placed]
             unassigned_count = len(members) - sum(counts)
             for (member, plan), count in zip(placed, counts, strict=True):
-                yield self.build_reservation(member, plan.footprint, count + math.ceil(unassigned_count / len(placed)))
+                arguments = (member, plan.footprint, count + math.ceil(unassigned_count / len(placed)))
+                key = (*arguments, member.remaining_fraction, self._network.model.round_trips.revision)
+                self._reservations[key] = previous.get(key) or self.build_reservation(*arguments)
+                yield self._reservations[key]

@@ -70,7 +70,7 @@ class DeadlineSchedule:
         work_s = np.concatenate([np.zeros(0), *(footprint.work_s for footprint in footprints)])
         self._factors = np.concatenate([np.zeros(0), *(footprint.delay_factors for footprint in footprints)])
         self._factors *= network.contention_factors[self._resources]
-        self._can_overtake = np.array([footprint.mean_hop_count <= 1 for footprint in footprints], np.bool_)[rows]
+        self._can_overtake = np.array([footprint.is_ordered_by_deadline for footprint in footprints], np.bool_)[rows]
         self._own_queues_s = work_s * np.array([footprint.queue_share for footprint in footprints])[rows]
         self._due_s = np.array([item.program.due_at_s - item.reserve_s - item.sampling_wait_s for item in reservations])
 
