@@ -7,6 +7,7 @@ idle testbed, on their recorded routes, and with every wait but that for pairs a
 from collections import Counter
 
 import numpy as np
+import pyarrow.compute as pc
 from scipy.special import gammainccinv
 
 from qlease.analysis.columns import Floats, Integers, ResultColumns
@@ -15,9 +16,10 @@ from qlease.devices.kernel import tables
 from qlease.devices.kernel.loading import RunTables, build_routes, list_first_inputs
 from qlease.forecast.trials import MAX_EVENT_COUNT, forecast_run
 from qlease.model.part_graph import REMOTE
+from qlease.model.purification import extract_pair_noise
 from qlease.model.settings import Settings
 from qlease.model.swapping import choose_swapping
-from qlease.model.testbed import Testbed
+from qlease.model.testbed import Testbed, build_program_testbed
 from qlease.model.time_units import SECOND
 
 # An excess is no contention if chance gives it with this probability, beside the model's own error.
@@ -45,9 +47,13 @@ def measure_contention_s(
     route_indexes = [indexes.setdefault(tuple(route), len(indexes)) for route in routes]
     starts_s = np.where(results.is_remote, results.ready_s, results.executed_s)
     rows, edges = _build_graph(results, starts_s, dependencies, routes, route_indexes)
-    swapping = choose_swapping(testbed, settings, record.status)
-    graph = (rows, edges, *build_routes(testbed, indexes, swapping.is_sequential), list_first_inputs(rows, edges))
-    run = RunTables(len(starts_s) + len(remote_rows), 1, 0, True, *swapping, *graph)
+    noise = extract_pair_noise(build_program_testbed(testbed, record.status.noise))
+    swapping = choose_swapping(testbed, settings, record.status, noise)
+    route_records, stops = build_routes(testbed, indexes, swapping)
+    pair_counts = pc.list_value_length(record.result_table["pairs"].take(remote_rows)).to_numpy()
+    route_records["round_count"][route_indexes] = np.log2(pair_counts // route_records["hop_count"][route_indexes])
+    graph = (rows, edges, route_records, stops, list_first_inputs(rows, edges))
+    run = RunTables(len(starts_s) + len(remote_rows), 1, 0, True, swapping, *graph)
     event_count = MAX_EVENT_COUNT + _MAX_EVENTS_PER_PAIR * record.pair_table.num_rows
     forecast = forecast_run(testbed, settings, run, max_event_count=event_count)
     end_s = max(results.finished_s[remote_rows].max(), results.executed_s.max())

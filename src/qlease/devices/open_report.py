@@ -25,7 +25,7 @@ ROW_TYPE: Final = np.dtype([(name, "<" + code) for name, code in ROW_FIELDS.item
 
 
 class OpenReport(Report):
-    """`end_rows` may also have swaps and aborts. `frame_rows` is as `PackedReport.frames`.
+    """`end_rows` may also have swaps, aborts and rounds. `frame_rows` is as `PackedReport.frames`.
 
     `local_rows` has int64 pairs: `run << NUMBER_BITS | number` of a local operation, and its finish time in
     nanoseconds. `declared_local_rows` has a `DECLARED_ROW` for each of those whose qubits relax, in the same order.

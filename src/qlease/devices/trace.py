@@ -15,7 +15,10 @@ class TraceRecord(msgspec.Struct, array_like=True, tag=True):
 
 
 class HeraldTrace(TraceRecord):
-    """A link made a pair, for a request that took effect at network time `requested_ns`."""
+    """A link made a pair, for a request that took effect at network time `requested_ns`.
+
+    Both times include `pause_ns`, for which its controller had paused by then. Releases up to 0.6.0 did not record it.
+    """
 
     pair_id: str
     link: int
@@ -23,6 +26,7 @@ class HeraldTrace(TraceRecord):
     declared_ns: int | None = None
     requested_ns: int | None = None
     computed_ns: int | None = None
+    pause_ns: int | None = None
 
 
 class MeasurementTrace(TraceRecord):

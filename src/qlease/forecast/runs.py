@@ -10,6 +10,7 @@ from qlease.forecast.lease_cycle import build_lease_cycle
 from qlease.forecast.trials import forecast_run
 from qlease.model.part_graph import decode_part_graph
 from qlease.model.program import Demand
+from qlease.model.purification import extract_pair_noise
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import SECOND
@@ -32,7 +33,8 @@ def forecast_program(
     operation_count = 1 + max(int(column.max(initial=0)) for column in operations)
     counts = (operation_count, demand.operation_count // operation_count)
     plan = RunPlan(0, "", 0, *counts, 0, [], estimate.placement, parts, frame=frame_graph, has_frame=bool(frame_graph))
-    run = load_plan(testbed, settings, replace(plan, options=demand.options))
+    plan = replace(plan, options=demand.options, pair_noise=demand.pair_noise or extract_pair_noise(testbed))
+    run = load_plan(testbed, settings, plan)
     run = run._replace(inputs=list_first_inputs(run.rows, run.edges), execution_path_ns=int(run.rows["path_ns"].max()))
     cycle = build_lease_cycle(testbed, settings, costs.commit_ns)
     forecast = forecast_run(testbed, settings, run, cycle if demand.barrier_ns else None)

@@ -7,9 +7,8 @@ import numpy as np
 from qlease.devices.kernel import tables
 from qlease.devices.kernel.loading import RunTables
 from qlease.devices.kernel.scheduler import Schedule, Scheduler
-from qlease.devices.kernel.tables import NEVER_NS, Records
+from qlease.devices.kernel.tables import NEVER_NS
 from qlease.forecast.lease_cycle import LeaseCycle
-from qlease.model.fidelity import compute_stored_fidelity, convert_to_werner
 from qlease.model.part_graph import REMOTE
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
@@ -47,7 +46,8 @@ def forecast_run(
 ) -> Forecast:
     """Executions overlap, unless each waits for the commit of the one before, which takes a `barrier`.
 
-    Beyond `max_event_count`, the remaining operations are taken to be like those so far.
+    Beyond `max_event_count`, the remaining operations are taken to be like those so far. A `run` without a
+    `PairQuality` gives no fidelity.
     """
     remote_count = int((run.rows["kind"] >= REMOTE).sum()) // 2
     needed_count = max(_MIN_REMOTE_OPERATION_COUNT // max(remote_count, 1), _MIN_EXECUTION_COUNT)
@@ -80,7 +80,6 @@ class _Trials:
         barrier: LeaseCycle | None,
         event_count: int,
     ) -> None:
-        self._testbed = testbed
         self._run = run if barrier else run._replace(executions=overlap_count)
         self._overlap_count = overlap_count
         self._barrier = barrier
@@ -96,6 +95,7 @@ class _Trials:
         """Return the share of the trial that has run. One execution has `remote_count` remote operations."""
         scheduler, first_count = self._scheduler, self.remote_count
         start_ns = measured_ns = end_ns = self._lease_executions()
+        self.fidelity_sum -= scheduler.get_fidelity_sum(self._number)
         done_count, total_count, births_ns = 0, self._overlap_count * self._run.operation_count, []
         while done_count < total_count and (self.event_count > 0 or not done_count):
             horizon_ns = min(scheduler.next_event_ns + self._step_ns, NEVER_NS >> 1)
@@ -115,6 +115,7 @@ class _Trials:
             end_ns = self._lease_ns = round(self._barrier.compute_lease_ns(int(measured_ns), int(end_ns)))
         else:
             self._leased_count = self._run.executions
+        self.fidelity_sum += scheduler.get_fidelity_sum(self._number)
         self.time_ns += int(end_ns - start_ns)
         self.pair_count += int((np.concatenate(births_ns) <= end_ns).sum())
         done_remote_count = self.remote_count - first_count
@@ -137,25 +138,7 @@ class _Trials:
 
     def _add_operations(self, schedule: Schedule) -> int:
         """Count the remote operations of `schedule`, and return the number of all of its operations."""
-        steps = schedule.steps.compress(schedule.steps["hop_count"] > 0)
-        steps = steps[np.lexsort((steps["position"], steps["key"]))]
-        (firsts,) = (steps["position"] == 0).nonzero()
-        if len(firsts):
-            parameters = np.multiply.reduceat(self._list_werner_parameters(steps), firsts)
-            storages_ns = np.add.reduceat(steps["storage_ns"], firsts)
-            self.fidelity_sum += compute_stored_fidelity(parameters, storages_ns, self._testbed.coherence_ns).sum()
-            self.remote_count += len(firsts)
-        return len(firsts) + len(schedule.locals) + int((schedule.steps["kind"] == tables.LOCAL_STEP).sum())
-
-    def _list_werner_parameters(self, steps: Records) -> Records:
-        """Return that of the link before each of `steps`, which are in the order of their routes, or 1."""
-        testbed, processors, has_link = self._testbed, steps["processor"], steps["position"] > 0
-        ends, indices = np.unique(
-            np.roll(processors, 1)[has_link] * len(testbed.processors) + processors[has_link], return_inverse=True
-        )
-        links = [testbed.list_route_links(divmod(item, len(testbed.processors)))[0] for item in ends.tolist()]
-        parameters = np.ones(len(steps))
-        parameters[has_link] = convert_to_werner(np.array([testbed.links[link].initial_fidelity for link in links]))[
-            indices
-        ]
-        return parameters
+        kinds = schedule.steps["kind"]
+        remote_count = int((kinds == tables.END_STEP).sum()) // 2
+        self.remote_count += remote_count
+        return remote_count + len(schedule.locals) + int((kinds == tables.LOCAL_STEP).sum())

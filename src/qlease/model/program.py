@@ -8,6 +8,7 @@ from msgspec import Meta
 
 from qlease.model.circuit import Circuit
 from qlease.model.graph import ProgramGraph
+from qlease.model.purification import PairNoise
 from qlease.model.testbed import ProcessorSpec, ProgramNoise
 
 ProgramState = Literal["queued", "running", "completed", "failed", "cancelled"]
@@ -142,6 +143,8 @@ class Demand(msgspec.Struct, frozen=True):
     phase_factor: float = 1.0
     barrier_ns: int = 0
     options: RunOptions = RunOptions()
+    # Only with `min_pair_fidelity` or purification, whose scheduling depends on it.
+    pair_noise: PairNoise | None = None
 
     @property
     def correction_wait_count(self) -> float:
@@ -194,15 +197,17 @@ class CompiledProgram(msgspec.Struct, frozen=True):
         return any(spec.noise.decoherence_rate for spec in self.processor_specs)
 
 
-class Placement(msgspec.Struct, frozen=True):
+class Placement(msgspec.Struct, frozen=True, omit_defaults=True):
     """Where a program runs.
 
     `routes[i]` lists routes for `Demand.edges[i]`, each a sequence of processors from the lower part's processor to
     the higher part's. Operations take them in turn, so a repeated route gets a larger share.
+    `purification_rounds` has the rounds of each of those routes, or is empty if the program cannot purify.
     """
 
     processors: tuple[int, ...]
     routes: tuple[tuple[tuple[int, ...], ...], ...]
+    purification_rounds: tuple[tuple[int, ...], ...] = ()
 
     def collect_processors(self) -> set[int]:
         """Return the processors of the parts, and those that a route passes."""

@@ -1,4 +1,4 @@
-"""The order of a route's hops, and the cutoff of an attempt. Admission and the devices use the same ones."""
+"""The order of a route's hops, and the limits of an attempt. Admission and the devices use the same ones."""
 
 import math
 from collections.abc import Sequence
@@ -7,30 +7,47 @@ from typing import NamedTuple
 
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import RunOptions
+from qlease.model.purification import PairNoise
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND
 from qlease.model.timing import compute_route_timing
 
 
+class PairQuality(NamedTuple):
+    """A program's `min_pair_fidelity` or 0, and the numbers of rounds from which admission chooses for each route."""
+
+    min_fidelity: float
+    round_counts: range
+    noise: PairNoise
+
+
 class Swapping(NamedTuple):
-    """How one program's multi-hop attempts run. One fails if its heralds span more than `cutoff_ns`."""
+    """How one program's attempts run. One fails if its heralds span more than `cutoff_ns`."""
 
     is_sequential: bool
     cutoff_ns: int
+    quality: PairQuality | None = None
 
 
-def choose_swapping(testbed: Testbed, settings: Settings, options: RunOptions) -> Swapping:
-    """Pools are filled in parallel whatever the setting is. No attempt's heralds can span a pair lifetime."""
+def choose_swapping(
+    testbed: Testbed, settings: Settings, options: RunOptions, noise: PairNoise | None = None
+) -> Swapping:
+    """Pools are filled in parallel whatever the setting is. No attempt's heralds can span a pair lifetime.
+
+    `noise` is the program's `Demand.pair_noise`.
+    """
     is_sequential = (options.swapping or settings.swapping) == "sequential" and not settings.is_pooling
     cutoff_ns = testbed.lifetime_ns if options.cutoff_ms is None else testbed.scale(options.cutoff_ms * MILLISECOND)
-    return Swapping(is_sequential, min(cutoff_ns, testbed.lifetime_ns))
+    quality = None if noise is None else PairQuality(0.0, range(1), noise)
+    return Swapping(is_sequential, min(cutoff_ns, testbed.lifetime_ns), quality)
 
 
 def check_swapping_options(settings: Settings, options: RunOptions) -> None:
-    """Raise `ProgramRefusedError` if the cluster's policy would ignore `swapping` or `cutoff_ms`."""
-    if settings.is_pooling and (options.swapping == "sequential" or options.cutoff_ms is not None):
-        field = "swapping = sequential" if options.cutoff_ms is None else "cutoff_ms"
+    """Raise `ProgramRefusedError` if the cluster's policy would ignore one of `options`."""
+    fields = [name for name in ("cutoff_ms",) if getattr(options, name)]
+    if settings.is_pooling and (fields or options.swapping == "sequential"):
+        field = fields[0] if fields else "swapping = sequential"
         raise ProgramRefusedError(
             f"{field} is not available under policy = reserve-after-herald, whose pairs exist before their operations"
         )

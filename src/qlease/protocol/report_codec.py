@@ -24,6 +24,13 @@ class RowKind:
     SWAP: Final = 2
     END: Final = 3
     ABORT: Final = 4
+    # With the position and the sequence of a herald. `value` is the input's index, as `INPUT_PAIRS` describes it.
+    ROUND_INPUT: Final = 5
+    FAILED_ROUND: Final = 6
+
+
+# The `value` of a herald on a hop that purifies.
+PENDING_INPUT: Final = 1
 
 
 # `time_us` is the birth of a pair or the finish of an end. `value` is an abort's `Outcome`. For a swap or an end, its

@@ -11,6 +11,7 @@ from typing import Final
 import msgspec
 
 from qlease.model.program import Placement, RunOptions
+from qlease.model.purification import PairNoise
 from qlease.protocol.ledger_api import WorkerStatus
 from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS
 
@@ -35,6 +36,8 @@ class Outcome(IntEnum):
     ROUTE_TIMEOUT = 6
     BOOKING_CONFLICT = 7
     LEASE_REVOKED = 8
+    LOW_FIDELITY = 9
+    PURIFICATION_FAILURE = 10
 
 
 def compute_pool_sequence(link: int, herald_count: int) -> int:
@@ -260,6 +263,7 @@ class RunPlan(msgspec.Struct, array_like=True):
     is_urgent: bool = True
     has_relaxation: bool = False
     options: RunOptions = RunOptions()
+    pair_noise: PairNoise | None = None
 
 
 class Lease(msgspec.Struct, array_like=True, gc=False):

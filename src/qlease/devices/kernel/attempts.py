@@ -6,13 +6,15 @@ The steps of an attempt leave together when it succeeds, so an abort sends nothi
 from typing import Final
 
 from qlease.devices.kernel.dataflow import CORRECTS_AT_ONCE, NEEDS_FRAME, append_step, follow_edges
+from qlease.devices.kernel.fidelity import compute_budget_wait_ns, compute_fidelity
 from qlease.devices.kernel.frames import add_frame_source
 from qlease.devices.kernel.generation import append_herald, draw_uniform, fault_run
 from qlease.devices.kernel.heap import push_task, schedule_event
 from qlease.devices.kernel.hop_claims import end_claim
 from qlease.devices.kernel.jit import jit
-from qlease.devices.kernel.links import close_order, find_first_waiter, order_pair, update_link
+from qlease.devices.kernel.links import close_order, find_first_waiter, needs_booking, order_pair, update_link
 from qlease.devices.kernel.pools import report_reservations, store_spare, take_spare
+from qlease.devices.kernel.purification import add_input, finish_round, release_inputs, report_inputs
 from qlease.devices.kernel.routes import fail_attempt, free_attempt
 from qlease.devices.kernel.tables import (
     AWAITS_CORRECTION,
@@ -23,6 +25,7 @@ from qlease.devices.kernel.tables import (
     END_STEP,
     END_TIME_SLICE,
     HERALDED,
+    NEVER_NS,
     RELEASE_SLOTS,
     SWAP_STEP,
     Record,
@@ -36,6 +39,7 @@ from qlease.protocol.reports import ATTEMPT_COUNT, SPARE_KEY, Outcome
 RELEASABLE_ATTEMPT_COUNT: Final = 4
 _ABORT_KIND: Final = RowKind.ABORT
 _BOOKING_CONFLICT: Final = int(Outcome.BOOKING_CONFLICT)
+_LOW_FIDELITY: Final = int(Outcome.LOW_FIDELITY)
 _ROUTE_TIMEOUT: Final = int(Outcome.ROUTE_TIMEOUT)
 _SWAP_FAILURE: Final = int(Outcome.SWAP_FAILURE)
 _TOO_OLD: Final = int(Outcome.TOO_OLD)
@@ -67,12 +71,22 @@ def handle_herald(tables: Tables, index: int, version: int, position: int, link_
     """A herald whose `version` is not its attempt's only frees the slots."""
     link = tables.links[link_index]
     link.lent_count -= 1
-    if version == tables.attempts[index].version:
-        _add_pair(tables, index, position)
-    else:
+    if version != tables.attempts[index].version:
         tables.processors[link.first_end].free_count += 1
         tables.processors[link.second_end].free_count += 1
+    elif not tables.attempts[index].round_count:
+        _add_pair(tables, index, position)
+    elif add_input(tables, index, position):
+        check_cutoff(tables, index)
     update_link(tables, link_index)
+
+
+@jit
+def handle_parity_bits(tables: Tables, index: int, position: int, number: int) -> None:
+    if finish_round(tables, index, position, number):
+        link = tables.hops[index, position].link
+        _add_pair(tables, index, position)
+        update_link(tables, link)
 
 
 @jit
@@ -91,19 +105,20 @@ def end_time_slice(tables: Tables, index: int) -> None:
 
 @jit
 def check_cutoff(tables: Tables, index: int) -> None:
-    """Finish a complete attempt. Abort one that cannot be in time, or else check again when that may be so."""
+    """Finish a complete attempt. Abort one that cannot be in time or have its fidelity, or else check again later."""
     attempt, counters = tables.attempts[index], tables.counters[0]
-    if attempt.outcome:
+    if attempt.outcome or attempt.expiry_ns == NEVER_NS:
         return
     times = compute_end_times(tables, index)
     due_ns = max(times.first_due_ns, times.last_due_ns)
     spare_ns = min(
         attempt.expiry_ns - due_ns, attempt.first_herald_ns + tables.runs[attempt.run].cutoff_ns + 1 - counters.now_ns
     )
-    if spare_ns <= 0:
-        fail_attempt(tables, index, _ROUTE_TIMEOUT, counters.now_ns)
+    budget_ns = compute_budget_wait_ns(tables, index, times) if tables.runs[attempt.run].min_fidelity else NEVER_NS
+    if spare_ns <= 0 or budget_ns == 0:
+        fail_attempt(tables, index, _ROUTE_TIMEOUT if spare_ns <= 0 else _LOW_FIDELITY, counters.now_ns)
     elif attempt.heralded_count < attempt.hop_count:
-        schedule_event(tables, counters.now_ns + spare_ns, CUTOFF, index, 0)
+        schedule_event(tables, counters.now_ns + min(spare_ns, budget_ns), CUTOFF, index, 0)
     elif attempt.oldest_ns + counters.max_age_ns <= due_ns + counters.pause_ns:
         fail_attempt(tables, index, _TOO_OLD, counters.now_ns)
     else:
@@ -145,6 +160,8 @@ def withdraw_attempt(tables: Tables, index: int) -> None:
     for position in range(attempt.hop_count):
         close_order(tables, tables.hops[index, position])
     attempt.version += 1
+    if attempt.round_count:
+        release_inputs(tables, index)
     if attempt.key == SPARE_KEY:
         tables.links[tables.hops[index, 0].link].spare_count -= 1
     for position in range(attempt.hop_count):
@@ -178,7 +195,8 @@ def _add_pair(tables: Tables, index: int, position: int) -> None:
     attempt, hop, counters = tables.attempts[index], tables.hops[index, position], tables.counters[0]
     close_order(tables, hop)
     hop.state = HERALDED
-    tables.links[hop.link].has_booking_turn |= attempt.hop_count == 1
+    link = tables.links[hop.link]
+    link.booking_turn += link.booking_turn <= 0 and not needs_booking(attempt)
     attempt.heralded_count += 1
     attempt.first_herald_ns = min(attempt.first_herald_ns, counters.now_ns)
     is_oldest = hop.birth_ns + counters.max_age_ns < attempt.expiry_ns
@@ -194,7 +212,7 @@ def _add_pair(tables: Tables, index: int, position: int) -> None:
                 _swap_halves(tables, index, stop)
     if attempt.generation_step and attempt.heralded_count < attempt.hop_count and not attempt.outcome:
         order_pair(tables, index, position + attempt.generation_step)
-    if is_oldest or attempt.heralded_count == attempt.hop_count:
+    if is_oldest or attempt.heralded_count == attempt.hop_count or tables.runs[attempt.run].min_fidelity:
         check_cutoff(tables, index)
 
 
@@ -232,6 +250,9 @@ def _release_halves(tables: Tables, index: int, position: int, time_ns: int) -> 
 def _finish_attempt(tables: Tables, index: int, times: EndTimes) -> None:
     attempt = tables.attempts[index]
     report_reservations(tables, index)
+    if tables.runs[attempt.run].coherence_ns:
+        tables.runs[attempt.run].fidelity_sum += compute_fidelity(tables, index, times)
+        report_inputs(tables, index)
     for position in range(1, attempt.hop_count):
         _append_share(tables, index, SWAP_STEP, position, compute_swapped_ns(tables, index, position))
     _measure_end(tables, index, 0, times.first_ns, times.first_due_ns, times.swap_bits_ns)

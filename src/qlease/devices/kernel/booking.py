@@ -1,6 +1,6 @@
-"""Starts attempts. One hop is ordered at once. A longer route is *booked* when its links and processors all have room.
+"""Starts attempts. One pair is ordered at once. A route with more is *booked* when all of its devices have room.
 
-A booking holds at most one waiting half at each processor, and a processor has more slots than bookings. So halves
+A booking claims a slot for each half that may wait at a processor, and one slot always stays unclaimed. So halves
 never wait for slots in a cycle. The attempts between two parts book in order of their deadlines, and hold nothing until
 then. Their queue waits for one resource that blocks its head.
 
@@ -11,10 +11,19 @@ is *overdue*, and may exceed each limit by one booking. That blocks all others, 
 from qlease.devices.kernel.heap import delete_root, insert_node, push_task
 from qlease.devices.kernel.hop_claims import begin_claim, claim_stop, find_claim_blocker
 from qlease.devices.kernel.jit import jit
-from qlease.devices.kernel.links import add_waiter, find_first_waiter, order_pair, set_waiters, wake_waiters
+from qlease.devices.kernel.links import (
+    add_waiter,
+    find_first_waiter,
+    needs_booking,
+    order_pair,
+    set_waiters,
+    wake_waiters,
+)
 from qlease.devices.kernel.routes import (
     assign_route,
+    book_link,
     compute_decision_ns,
+    count_claimed_slots,
     get_queue,
     get_route,
     schedule_orders,
@@ -39,7 +48,7 @@ from qlease.devices.kernel.tables import (
 def begin_attempt(tables: Tables, index: int) -> None:
     attempt, counters = tables.attempts[index], tables.counters[0]
     route = get_route(tables, attempt, 0)
-    if route.hop_count == 1:
+    if not needs_booking(route):
         assign_route(tables, index, route)
         attempt.priority = attempt.deadline_ns
         if counters.commit_ns < 0:
@@ -62,13 +71,15 @@ def book_next_attempt(tables: Tables, run: int, first_route: int) -> None:
     record = tables.runs[run]
     queue = tables.routes[record.first_route + first_route]
     index = tables.nodes[queue.waiters].owner
-    attempt, best_count, best_blocker = tables.attempts[index], NEVER_NS, 0
+    attempt, best_count, best_blocker, best_slot_count = tables.attempts[index], NEVER_NS, 0, 0
     attempt.deadline_ns = _get_queue_deadline_ns(tables, run, first_route)
     claims_by_hop = tables.counters[0].protocol >= TRY_RELEASE
     for offset in range(tables.rows[record.first_row + attempt.first_row].route_count):
         route = get_route(tables, attempt, offset)
-        if route.hop_count > 1:
-            blocker_count, blocker = (0, 0) if claims_by_hop else _find_blocker(tables, attempt, route, best_count)
+        if needs_booking(route):
+            blocker_count, blocker, slot_count = (
+                (0, 0, 0) if claims_by_hop else _find_blocker(tables, attempt, route, best_count)
+            )
             if blocker_count == 0:
                 queue.waiters = delete_root(tables, queue.waiters)
                 queue.earliest_ns = tables.counters[0].now_ns + record.allowance_ns - tables.counters[0].max_slack_ns
@@ -79,8 +90,9 @@ def book_next_attempt(tables: Tables, run: int, first_route: int) -> None:
                     _book_route(tables, index)
                 return
             if blocker_count < best_count:
-                best_count, best_blocker = blocker_count, blocker
-    add_waiter(tables, best_blocker, attempt.deadline_ns, BOOK_ROUTE, run, first_route)
+                best_count, best_blocker, best_slot_count = blocker_count, blocker, slot_count
+    waiter = add_waiter(tables, best_blocker, attempt.deadline_ns, BOOK_ROUTE, run, first_route)
+    tables.nodes[waiter].value = best_slot_count
 
 
 @jit
@@ -91,7 +103,7 @@ def retry_waiter(tables: Tables, resource: int) -> None:
         return
     kind, owner, argument = tables.nodes[waiter].kind, tables.nodes[waiter].owner, tables.nodes[waiter].argument
     if kind == BOOK_ROUTE:
-        is_blocked = _is_queue_blocked(tables, resource, owner, argument)
+        is_blocked = _is_queue_blocked(tables, resource, owner, argument, tables.nodes[waiter].value)
     elif kind == CLAIM_STOP:
         is_blocked = find_claim_blocker(tables, owner, argument) == resource
     else:
@@ -123,26 +135,27 @@ def _get_queue_deadline_ns(tables: Tables, run: int, first_route: int) -> int:
 
 
 @jit
-def _is_queue_blocked(tables: Tables, resource: int, run: int, first_route: int) -> bool:
+def _is_queue_blocked(tables: Tables, resource: int, run: int, first_route: int, slot_count: int) -> bool:
     deadline_ns = _get_queue_deadline_ns(tables, run, first_route)
     if resource >= 0:
         return _is_link_blocked(tables, resource, deadline_ns)
-    return _is_processor_blocked(tables, ~resource, deadline_ns)
+    return _is_processor_blocked(tables, ~resource, deadline_ns, slot_count)
 
 
 @jit
-def _find_blocker(tables: Tables, attempt: Record, route: Record, max_count: int) -> tuple[int, int]:
-    """Return the number of resources that block `route`, up to `max_count`, and one of them."""
-    first_stop, count, blocker = tables.runs[attempt.run].first_stop + route.first_stop, 0, 0
+def _find_blocker(tables: Tables, attempt: Record, route: Record, max_count: int) -> tuple[int, int, int]:
+    """Return the number of resources that block `route`, up to `max_count`, one of them, and the slots needed there."""
+    first_stop, count, blocker, blocker_slot_count = tables.runs[attempt.run].first_stop + route.first_stop, 0, 0, 0
     for position in range(route.hop_count + 1):
         stop = tables.stops[first_stop + position]
+        slot_count = count_claimed_slots(tables.processors[stop.processor], route, position) if route.round_count else 1
         if position < route.hop_count and _is_link_blocked(tables, stop.link, attempt.deadline_ns):
             count, blocker = count + 1, stop.link
-        elif _is_processor_blocked(tables, stop.processor, attempt.deadline_ns):
-            count, blocker = count + 1, ~stop.processor
+        elif _is_processor_blocked(tables, stop.processor, attempt.deadline_ns, slot_count):
+            count, blocker, blocker_slot_count = count + 1, ~stop.processor, slot_count
         if count >= max_count:
             break
-    return count, blocker
+    return count, blocker, blocker_slot_count
 
 
 @jit
@@ -164,14 +177,15 @@ def _is_link_blocked(tables: Tables, index: int, deadline_ns: int) -> bool:
         tables, link, deadline_ns
     ):
         return True
-    return not link.has_booking_turn and _has_earlier_request(tables, index, deadline_ns)
+    return link.booking_turn <= 0 and _has_earlier_request(tables, index, deadline_ns)
 
 
 @jit
-def _is_processor_blocked(tables: Tables, index: int, deadline_ns: int) -> bool:
+def _is_processor_blocked(tables: Tables, index: int, deadline_ns: int, slot_count: int) -> bool:
     """Bookings get slots first. So they wait while a one-hop request with an earlier deadline has none."""
     processor = tables.processors[index]
-    if processor.claimed_count >= processor.claim_limit + _is_overdue(tables, processor, deadline_ns):
+    needed_count = 0 if _is_overdue(tables, processor, deadline_ns) else min(slot_count, processor.claim_limit)
+    if processor.claimed_count + needed_count > processor.claim_limit:
         return True
     for port in range(processor.first_port, processor.first_port + processor.port_count):
         if tables.links[tables.ports[port]].lent_count == 0 and _has_earlier_request(
@@ -186,21 +200,23 @@ def _book_route(tables: Tables, index: int) -> None:
     attempt = tables.attempts[index]
     for position in range(attempt.hop_count + 1):
         hop = tables.hops[index, position]
-        processor, hop.is_claimed = tables.processors[hop.processor], 1
-        processor.claimed_count += 1
+        processor = tables.processors[hop.processor]
+        hop.is_claimed = count_claimed_slots(processor, attempt, position)
+        processor.claimed_count += hop.is_claimed
         processor.booked_deadline_ns = attempt.deadline_ns
         if position < attempt.hop_count:
-            link, hop.is_booked = tables.links[hop.link], 1
-            link.booked_count += 1
-            link.booked_deadline_ns, link.has_booking_turn = attempt.deadline_ns, 0
+            link = tables.links[hop.link]
+            book_link(tables, attempt, hop)
+            link.booked_deadline_ns, link.booking_turn = attempt.deadline_ns, 1 - (1 << attempt.round_count)
     _start_route(tables, index)
     serve_queue(tables, attempt)
 
 
 @jit
 def _has_room_to_start(tables: Tables, index: int, position: int) -> bool:
-    processor = tables.processors[tables.hops[index, position].processor]
-    return bool(processor.active_count < processor.claim_limit)
+    hop = tables.hops[index, position]
+    processor = tables.processors[hop.processor]
+    return bool(processor.active_count + min(hop.is_claimed, processor.claim_limit) <= processor.claim_limit)
 
 
 @jit
@@ -214,8 +230,8 @@ def _start_route(tables: Tables, index: int) -> None:
             return
     for position in range(attempt.hop_count + 1):
         hop = tables.hops[index, position]
-        hop.is_active = 1
-        tables.processors[hop.processor].active_count += 1
+        hop.is_active = hop.is_claimed
+        tables.processors[hop.processor].active_count += hop.is_active
     start_ns = counters.now_ns + compute_decision_ns(tables, index)
     schedule_orders(
         tables, index, start_ns if counters.protocol == WINDOW else _book_calendars(tables, index, start_ns)

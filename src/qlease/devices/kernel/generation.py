@@ -11,7 +11,7 @@ from qlease.devices.kernel.heap import delete_obsolete_roots, merge_heaps, remov
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.loans import announce_period, charge_generation, compute_rested_ns, skip_lent_attempt
 from qlease.devices.kernel.tables import BIRTH, BORN, HERALD, NEVER_NS, ORDERED, Record, Tables
-from qlease.protocol.report_codec import RowKind
+from qlease.protocol.report_codec import PENDING_INPUT, RowKind
 from qlease.protocol.reports import POOL_SEQUENCE_COUNT, SEQUENCE_COUNT, SPARE_KEY
 
 _HERALD_KIND: Final = RowKind.HERALD
@@ -102,6 +102,7 @@ def _herald_pair(tables: Tables, index: int, attempt_index: int, position: int) 
     is_lost = draw_uniform(tables) < generator.loss_probability
     row = append_herald(tables, attempt, _LOST_HERALD_KIND if is_lost else _HERALD_KIND, 2 * position + 1)
     row.link, row.sequence, row.requested_ns = index, hop.sequence, hop.start_ns + counters.pause_ns
+    row.value = PENDING_INPUT if attempt.round_count else 0
     if counters.commit_ns >= 0:
         row.key, row.position = SPARE_KEY, 1
     if is_lost:

@@ -10,7 +10,7 @@ from qlease.devices.kernel.generation import draw_uniform
 from qlease.devices.kernel.heap import delete_root, insert_node, is_obsolete, schedule_event
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.links import add_waiter, find_first_waiter
-from qlease.devices.kernel.routes import fail_attempt, schedule_orders, serve_queue
+from qlease.devices.kernel.routes import book_link, count_claimed_slots, fail_attempt, schedule_orders, serve_queue
 from qlease.devices.kernel.tables import CLAIM_STOP, NEVER_NS, WOUND_WAIT, Record, Tables
 from qlease.protocol.reports import ATTEMPT_COUNT, Outcome
 
@@ -43,7 +43,7 @@ def find_claim_blocker(tables: Tables, index: int, position: int) -> int:
         return _NO_BLOCKER
     if position < attempt.hop_count and tables.links[hop.link].booked_count >= tables.links[hop.link].window:
         return int(hop.link)
-    is_full = processor.claimed_count >= processor.claim_limit
+    is_full = processor.claimed_count + count_claimed_slots(processor, attempt, position) > processor.claim_limit
     return (
         int(~hop.processor) if is_full or (waiter and tables.nodes[waiter].key < attempt.claim_number) else _NO_BLOCKER
     )
@@ -56,8 +56,9 @@ def claim_stop(tables: Tables, index: int, position: int) -> None:
         return
     blocker = find_claim_blocker(tables, index, position)
     if blocker == _NO_BLOCKER:
-        processor, hop.is_claimed = tables.processors[hop.processor], 1
-        processor.claimed_count += 1
+        processor = tables.processors[hop.processor]
+        hop.is_claimed = count_claimed_slots(processor, attempt, position)
+        processor.claimed_count += hop.is_claimed
         _delete_started_claimants(tables, hop.processor)
         processor.claimants = insert_node(tables, processor.claimants, -attempt.claim_number, CLAIM_STOP, index, 0)
         if position < attempt.hop_count:
@@ -91,8 +92,7 @@ def _book_links(tables: Tables, index: int, start_ns: int) -> None:
     attempt = tables.attempts[index]
     end_claim(tables, attempt)
     for position in range(attempt.hop_count):
-        tables.hops[index, position].is_booked = 1
-        tables.links[tables.hops[index, position].link].booked_count += 1
+        book_link(tables, attempt, tables.hops[index, position])
     schedule_orders(tables, index, start_ns)
 
 

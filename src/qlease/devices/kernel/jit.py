@@ -20,7 +20,13 @@ def _get_cache_directory() -> Path:
     return Path(numba.config.CACHE_DIR or platformdirs.user_cache_path("qlease")) / f"kernel-{digest}"
 
 
-_CONSTANT_MODULES = ("model/part_graph.py", "model/frame.py", "protocol/reports.py", "protocol/report_codec.py")
+_CONSTANT_MODULES = (
+    "model/purification.py",
+    "model/part_graph.py",
+    "model/frame.py",
+    "protocol/reports.py",
+    "protocol/report_codec.py",
+)
 CACHE_DIRECTORY = _get_cache_directory()
 
 

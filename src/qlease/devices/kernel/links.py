@@ -10,11 +10,17 @@ from qlease.devices.kernel.tables import FILL_POOL, HERALDED, NEVER_NS, PLANNED,
 
 
 @jit
+def needs_booking(route: Record) -> bool:
+    """Return whether halves wait for other pairs on a route, or on that of an attempt."""
+    return bool(route.hop_count > 1 or route.round_count)
+
+
+@jit
 def order_pair(tables: Tables, attempt: int, position: int) -> None:
     hop = tables.hops[attempt, position]
     link = tables.links[hop.link]
     hop.request = create_node(tables, tables.attempts[attempt].priority, REQUEST, attempt, position)
-    if tables.attempts[attempt].hop_count > 1:
+    if needs_booking(tables.attempts[attempt]):
         link.booked_requests = merge_heaps(tables.nodes, link.booked_requests, hop.request)
     else:
         link.one_hop_requests = merge_heaps(tables.nodes, link.one_hop_requests, hop.request)
@@ -100,9 +106,10 @@ def set_waiters(tables: Tables, resource: int, waiters: int) -> None:
 
 
 @jit
-def add_waiter(tables: Tables, resource: int, key: int, kind: int, owner: int, argument: int) -> None:
+def add_waiter(tables: Tables, resource: int, key: int, kind: int, owner: int, argument: int) -> int:
     waiter = create_node(tables, key, kind, owner, argument)
     set_waiters(tables, resource, merge_heaps(tables.nodes, get_waiters(tables, resource), waiter))
+    return waiter
 
 
 @jit

@@ -9,16 +9,19 @@ import numpy as np
 
 from qlease.devices.kernel import tables as records
 from qlease.devices.kernel.tables import Records
+from qlease.model.fidelity import convert_to_werner
 from qlease.model.frame import FrameGraph
 from qlease.model.part_graph import MEASUREMENT, REMOTE, Role, decode_part_graph
 from qlease.model.settings import Settings
-from qlease.model.swapping import choose_generation_step, choose_swapping
+from qlease.model.swapping import Swapping, choose_generation_step, choose_swapping
 from qlease.model.testbed import Testbed
 from qlease.protocol.reports import RunPlan
 
 _frame_decoder = msgspec.msgpack.Decoder(FrameGraph)
 # The byte of a committed operation in `RunPlan.committed` is this plus its by-product.
 _COMMITTED = 4
+# The ledger computes a fidelity in another order, so its last digits may differ from the kernel's.
+_FIDELITY_MARGIN = 1e-12
 
 
 def _view_int32(column: memoryview) -> Records:
@@ -32,8 +35,7 @@ class RunTables(NamedTuple):
     executions: int
     execution_path_ns: int
     defers_corrections: bool
-    is_sequential: bool
-    cutoff_ns: int
+    swapping: Swapping
     rows: Records
     edges: Records
     routes: Records
@@ -45,9 +47,10 @@ class RunTables(NamedTuple):
 
 def load_plan(testbed: Testbed, settings: Settings, plan: RunPlan) -> RunTables:
     """`plan` has every part, and the frame."""
-    graph, swapping = _RunGraph(testbed, plan), choose_swapping(testbed, settings, plan.options)
-    routes, stops = build_routes(testbed, chain.from_iterable(plan.placement.routes), swapping.is_sequential)
-    header = (plan.operation_count, plan.executions, plan.execution_path_ns, graph.defers_corrections, *swapping)
+    graph, swapping = _RunGraph(testbed, plan), choose_swapping(testbed, settings, plan.options, plan.pair_noise)
+    routes, stops = build_routes(testbed, chain.from_iterable(plan.placement.routes), swapping)
+    routes["round_count"] = list(chain.from_iterable(plan.placement.purification_rounds)) or 0
+    header = (plan.operation_count, plan.executions, plan.execution_path_ns, graph.defers_corrections, swapping)
     run = RunTables(*header, graph.rows, graph.edges, routes, stops, graph.list_arrivals())
     if not plan.has_frame:
         return run
@@ -62,6 +65,18 @@ def load_plan(testbed: Testbed, settings: Settings, plan: RunPlan) -> RunTables:
     numbers, sources, _ = frame.list_committed_sources()
     inputs = np.concatenate((run.inputs, np.stack((numbers // plan.operation_count, ~sources), axis=1)))
     return run._replace(inputs=inputs, frame_nodes=nodes, frame_edges=edges)
+
+
+def convert_swapping(swapping: Swapping) -> dict[str, float]:
+    """Return the fields of a run's record. Every pair has a fidelity of 1/4, so a lower minimum needs no check."""
+    fields: dict[str, float] = {
+        "is_sequential": swapping.is_sequential,
+        "cutoff_ns": min(swapping.cutoff_ns, records.NEVER_NS >> 2),
+    }
+    if (quality := swapping.quality) is not None:
+        fields["coherence_ns"] = quality.noise.coherence_ns
+        fields["min_fidelity"] = (quality.min_fidelity + _FIDELITY_MARGIN) * (quality.min_fidelity >= 0.25)
+    return fields
 
 
 def list_first_inputs(rows: Records, edges: Records) -> Records:
@@ -179,7 +194,7 @@ class _RunGraph:
         return edges
 
 
-def build_routes(testbed: Testbed, processors: Iterable[Sequence[int]], is_sequential: bool) -> tuple[Records, Records]:
+def build_routes(testbed: Testbed, processors: Iterable[Sequence[int]], swapping: Swapping) -> tuple[Records, Records]:
     """Return the routes and the stops. `processors` has those of each route."""
     paths = list(processors)
     stop_counts = np.array([len(path) for path in paths], np.int64)
@@ -187,6 +202,9 @@ def build_routes(testbed: Testbed, processors: Iterable[Sequence[int]], is_seque
     routes["first_stop"], routes["hop_count"] = stop_counts.cumsum() - stop_counts, stop_counts - 1
     stops["processor"] = list(chain.from_iterable(paths))
     stops["link"] = [link for path in paths for link in (*testbed.list_route_links(path), -1)]
-    if is_sequential:
+    if swapping.quality is not None:
+        fidelities = [swapping.quality.noise.get_initial_fidelity(link) for link in stops["link"].tolist()]
+        stops["werner_parameter"] = convert_to_werner(np.array(fidelities))
+    if swapping.is_sequential:
         routes["generation_step"] = [choose_generation_step(testbed, path) for path in paths]
     return routes, stops

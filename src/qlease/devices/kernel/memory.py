@@ -55,15 +55,19 @@ class KernelMemory:
         self._segments: dict[int, list[tuple[str, int, int]]] = {}
         self._stopped_segments: list[tuple[str, int, int]] = []
         self._stopped_join_count = 0
+        self._has_inputs = False
         self.allow_hop_count(1)
 
-    def allow_hop_count(self, hop_count: int) -> None:
-        if hop_count >= self.tables.hops.shape[1]:
-            self._resize("hops", len(self.tables.hops), hop_count + 1)
+    def allow_hop_count(self, hop_count: int, needs_inputs: bool = False) -> None:
+        """`inputs` takes no memory until a run needs it."""
+        stop_count = self.tables.hops.shape[1]
+        if hop_count >= stop_count or needs_inputs > self._has_inputs:
+            self._has_inputs |= needs_inputs
+            self._resize_hops(len(self.tables.hops), max(hop_count + 1, stop_count))
         hop_count, credit_count = self.tables.hops.shape[1] - 1, self.tables.credits.shape[1]
         self.counters.headroom = compute_headroom(hop_count, self._max_port_count, credit_count)
 
-    def create_run(self, **fields: int) -> int:
+    def create_run(self, **fields: float) -> int:
         """Return the index of a new record of `runs`."""
         run = self._allocate("runs", 1)
         self._segments[run] = [("runs", run, run + 1)]
@@ -141,10 +145,15 @@ class KernelMemory:
         stop = 2 * start + min_count
         self._resize(name, stop)
         if name == "attempts":
-            self._resize("hops", stop, self.tables.hops.shape[1])
+            self._resize_hops(stop, self.tables.hops.shape[1])
         getattr(self.tables, name)[field][start:] = np.append(np.arange(start + 1, stop), self.counters[counter])
         self.counters[counter] = start
         self.counters[f"{counter}_count"] += stop - start
+
+    def _resize_hops(self, attempt_count: int, stop_count: int) -> None:
+        self._resize("hops", attempt_count, stop_count)
+        if self._has_inputs:
+            self._resize("inputs", attempt_count, stop_count * records.INPUTS_PER_HOP)
 
     def _resize(self, name: str, *shape: int) -> None:
         old = getattr(self.tables, name)

@@ -2,6 +2,7 @@
 
 from typing import Final
 
+from qlease.devices.kernel.fidelity import reset_inputs
 from qlease.devices.kernel.heap import schedule_event
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.tables import (
@@ -74,6 +75,7 @@ def serve_queue(tables: Tables, attempt: Record) -> None:
 def reset_attempt(attempt: Record, hop_count: int) -> None:
     attempt.hop_count, attempt.heralded_count, attempt.outcome, attempt.generation_step = hop_count, 0, 0, 0
     attempt.expiry_ns = attempt.oldest_ns = attempt.first_herald_ns = NEVER_NS
+    attempt.round_count = 0
 
 
 @jit
@@ -90,6 +92,7 @@ def assign_route(tables: Tables, index: int, route: Record) -> None:
     first_stop, hop_count, offset_ns = run.first_stop + route.first_stop, route.hop_count, 0
     is_reversed = tables.stops[first_stop].processor != tables.rows[run.first_row + attempt.first_row].processor
     reset_attempt(attempt, hop_count)
+    attempt.round_count = route.round_count
     if run.is_sequential and hop_count > 1:
         attempt.generation_step = route.generation_step * (-1 if is_reversed else 1) or 1
     for position in range(hop_count + 1):
@@ -97,6 +100,22 @@ def assign_route(tables: Tables, index: int, route: Record) -> None:
         link = tables.stops[stop - is_reversed].link if position < hop_count else 0
         reset_hop(tables.hops[index, position], tables.stops[stop].processor, link, offset_ns)
         offset_ns += tables.links[link].delay_ns
+        if run.coherence_ns and position < hop_count:
+            reset_inputs(tables, index, position, tables.stops[stop - is_reversed].werner_parameter)
+
+
+@jit
+def count_claimed_slots(processor: Record, route: Record, position: int) -> int:
+    """Return the most halves that wait at `position` of a route or an attempt. Purification adapts to `claim_limit`."""
+    link_count = 2 if 0 < position < route.hop_count else 1
+    return int(max(min(link_count * route.round_count, processor.claim_limit), 1))
+
+
+@jit
+def book_link(tables: Tables, attempt: Record, hop: Record) -> None:
+    """A hop that purifies takes its link for longer, while the pairs of other bookings age."""
+    hop.is_booked = 1 + attempt.round_count * (attempt.hop_count > 1)
+    tables.links[hop.link].booked_count += hop.is_booked
 
 
 @jit

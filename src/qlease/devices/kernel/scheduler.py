@@ -7,7 +7,7 @@ import numpy as np
 
 from qlease.devices.kernel import scheduling
 from qlease.devices.kernel.hardware import configure_links
-from qlease.devices.kernel.loading import RunTables
+from qlease.devices.kernel.loading import RunTables, convert_swapping
 from qlease.devices.kernel.memory import KernelMemory
 from qlease.devices.kernel.tables import NEVER_NS, Records
 from qlease.model.settings import Settings
@@ -55,6 +55,11 @@ class Scheduler:
         """No event and no input takes effect before this time."""
         return int(self._counters.now_ns + self._counters.pause_ns)
 
+    @property
+    def pause_ns(self) -> int:
+        """The sum of the pauses, which every time of the last `advance` includes."""
+        return int(self._counters.pause_ns)
+
     def skip_idle_time(self, time_ns: int) -> None:
         """Move `time_ns` forward to the argument, or to the next event if that is earlier."""
         counters = self._counters
@@ -69,8 +74,7 @@ class Scheduler:
             executions=tables.executions,
             execution_path_ns=tables.execution_path_ns,
             defers_corrections=tables.defers_corrections,
-            is_sequential=tables.is_sequential,
-            cutoff_ns=min(tables.cutoff_ns, NEVER_NS >> 2),
+            **convert_swapping(tables.swapping),
             row_count=len(tables.rows),
             route_count=len(tables.routes),
             frame_node_count=len(tables.frame_nodes),
@@ -80,7 +84,7 @@ class Scheduler:
                 run, "edges" if name == "frame_edge" else f"{name}s", getattr(tables, f"{name}s")
             )
             memory.tables.runs[run][f"first_{name}"] = offset
-        memory.allow_hop_count(int(tables.routes["hop_count"].max(initial=1)))
+        memory.allow_hop_count(int(tables.routes["hop_count"].max(initial=1)), tables.swapping.quality is not None)
         start_ns = self._convert_input_time(time_ns)
         while len(inputs):
             memory.provide_headroom()
@@ -129,6 +133,10 @@ class Scheduler:
             return []
         self._counters.fault_count, runs = 0, self._memory.tables.runs
         return [number for number, run in self._indices.items() if runs[run].is_faulted]
+
+    def get_fidelity_sum(self, number: int) -> float:
+        """Return the sum over the remote operations so far of a run with a `PairQuality`."""
+        return float(self._memory.tables.runs[self._indices[number]].fidelity_sum)
 
     def list_busy_runs(self, time_ns: int) -> list[int]:
         """Return the runs with a local operation that ends after `time_ns`."""

@@ -76,6 +76,8 @@ def _dispatch_node(tables: Tables, index: int) -> None:
         attempts.check_cutoff(tables, owner)
     elif kind == kinds.ABORT:
         attempts.retry_attempt(tables, owner)
+    elif kind == kinds.END_ROUND:
+        attempts.handle_parity_bits(tables, owner, argument, value)
     elif kind == kinds.JOIN_POOL:
         pools.join_pool(tables, owner, argument)
     elif kind == kinds.FILL_POOL:

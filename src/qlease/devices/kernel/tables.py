@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qlease.devices.kernel.array_table import ArrayTable
+from qlease.model.purification import INPUT_PAIRS
 
 Records = NDArray[Any]
 Record = Any
@@ -44,12 +45,13 @@ END_TIME_SLICE: Final = 12
 CUTOFF: Final = 13
 ABORT: Final = 14
 DROP_SPARE: Final = 15
-FIRST_DEVICE_KIND: Final = 16
-BIRTH: Final = 16
-HERALD: Final = 17
-RELEASE_SLOTS: Final = 18
-WAKE_WAITERS: Final = 19
-FILL_POOL: Final = 20
+END_ROUND: Final = 16
+FIRST_DEVICE_KIND: Final = 17
+BIRTH: Final = 17
+HERALD: Final = 18
+RELEASE_SLOTS: Final = 19
+WAKE_WAITERS: Final = 20
+FILL_POOL: Final = 21
 
 # How a route of several hops is claimed.
 WINDOW: Final = 0
@@ -83,15 +85,17 @@ FRAME_NODE: Final = _define_record(int32="first_edge edge_count input_count oper
 # The first route between two parts has the queue of their attempts, which `is_served` by one event, waiter or claim.
 # No attempt competes with a deadline before `earliest_ns`.
 # With sequential swaps, `generation_step` is as `choose_generation_step` returns it.
-ROUTE: Final = _define_record("first_stop hop_count waiters is_served earliest_ns generation_step")
+ROUTE: Final = _define_record("first_stop hop_count waiters is_served earliest_ns generation_step round_count")
 # A processor of a route, and the link to the next.
-STOP: Final = _define_record(int32="processor link")
+STOP: Final = _define_record(int32="processor link", float64="werner_parameter")
 # The `first_` fields are the offsets of the run's segments in the arrays that all runs share.
+# Unless `coherence_ns` is 0, the kernel follows the states of its pairs, and sums its operations' fidelities.
 RUN: Final = _define_record(
     "number version operation_count executions execution_path_ns rank_limit allowance_ns defers_corrections "
     "tracking_worker first_row first_edge first_route first_stop first_frame_node first_frame_edge frame_node_count "
     "is_sequential cutoff_ns row_count route_count unleased open_paths attempt_count join_count "
-    "busy_until_ns is_faulted"
+    "busy_until_ns is_faulted",
+    float64="coherence_ns min_fidelity fidelity_sum",
 )
 
 # `claimed_count` attempts of several hops have a claim, and `active_count` of those have started. `free_count` slots
@@ -103,10 +107,10 @@ PROCESSOR: Final = _define_record(
 )
 # What the scheduler knows of a link. It has ordered `demand_count` pairs and lent `lent_count` slots of each end, until
 # it has their heralds. Routes have booked `booked_count` pairs, and `window` of their bookings may overlap.
-# `spare_count` of its pairs are for a pool.
+# `spare_count` of its pairs are for a pool. A booking may pass one-hop requests while `booking_turn` is positive.
 LINK: Final = _define_record(
     "first_end second_end delay_ns generation_ns credit_limit demand_count lent_count booked_requests one_hop_requests "
-    "booked_count booked_deadline_ns has_booking_turn waiters calendar_ns spacing_ns window backlog_limit "
+    "booked_count booked_deadline_ns booking_turn waiters calendar_ns spacing_ns window backlog_limit "
     "spare_limit spare_count spares pool_count pools"
 )
 # What only a link's generator knows. It has `request_count` orders without a pair, and `credit_count` slots.
@@ -123,9 +127,10 @@ GENERATOR: Final = _define_record(
 ATTEMPT: Final = _define_record(
     "run version operation_version next_free key execution first_row second_row first_ready_ns second_ready_ns "
     "first_signal_count second_signal_count deadline_ns priority claim_number is_claiming start_ns assigned_ns "
-    "hop_count generation_step heralded_count first_herald_ns expiry_ns oldest_ns outcome"
+    "hop_count round_count generation_step heralded_count first_herald_ns expiry_ns oldest_ns outcome"
 )
 # An attempt's state at one processor of its route, and on the link to the next. `pause_ns` is that of the birth.
+# With purification, `is_claimed` and `is_active` count slots, and `is_booked` counts as that many bookings.
 HOP: Final = _define_record(
     "offset_ns start_ns birth_ns pause_ns processor link state sequence request is_claimed is_active is_booked "
     "is_released"
@@ -134,10 +139,13 @@ PLANNED: Final = 0
 ORDERED: Final = 1
 BORN: Final = 2
 HERALDED: Final = 3
+# A pair of a hop, or the output of a round of purification, with its state at `birth_ns`.
+INPUT: Final = _define_record("start_ns birth_ns pause_ns sequence storage_ns use", float64="x y z")
+INPUTS_PER_HOP: Final = len(INPUT_PAIRS) + 1
 
 # What the controller computes. The fields of a herald are those of a report's row, which has no `RESERVATION_ROW`.
 RESERVATION_ROW: Final = -1
-HERALD_ROW: Final = _define_record("run key sequence time_ns requested_ns", "kind value position link")
+HERALD_ROW: Final = _define_record("run key sequence time_ns requested_ns storage_ns", "kind value position link")
 LOCAL_ROW: Final = _define_record("run finished_ns", "number worker")
 SLOT_ROW: Final = _define_record("processor start_ns end_ns")
 PERIOD_ROW: Final = _define_record("link start_ns end_ns")
@@ -192,14 +200,14 @@ _ITEM_TYPES: Final[dict[str, np.dtype[Any]]] = {
 }
 
 
-_MATRICES: Final = {"hops": (HOP, 2), "credits": (np.dtype(np.int64), 2)}
+_MATRICES: Final = {"hops": (HOP, 2), "inputs": (INPUT, 2), "credits": (np.dtype(np.int64), 2)}
 
 
 class Tables(ArrayTable, layout={name: (dtype, 1) for name, dtype in _ITEM_TYPES.items()} | _MATRICES):
     """Everything that a kernel reads and writes. An executor leaves the controller's arrays empty, and the reverse.
 
-    `hops` has a row for each attempt, and `credits` a ring for each generator, with the times at which its credits
-    arrive. `ports` lists each processor's links. `randoms` is uniform in [0, 1).
+    `hops` and `inputs` have a row for each attempt, and `credits` a ring for each generator, with the times at which
+    its credits arrive. `ports` lists each processor's links. `randoms` is uniform in [0, 1).
     `open_steps` has the steps that wait for messages. The last six arrays are outputs.
     """
 
@@ -219,6 +227,7 @@ class Tables(ArrayTable, layout={name: (dtype, 1) for name, dtype in _ITEM_TYPES
     ports: Records
     attempts: Records
     hops: Records
+    inputs: Records
     randoms: Records
     open_steps: Records
     lent_periods: Records

@@ -17,7 +17,7 @@ from qlease.devices.region import tracing
 from qlease.devices.region.grouping import group_rows, select_rows
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.report_codec import RowKind
-from qlease.protocol.reports import AbortReport, ReadyReport, RunPlan
+from qlease.protocol.reports import ReadyReport, RunPlan
 
 # About 10 ms of work, after which a turn's messages leave.
 MAX_EVENTS_PER_TURN: Final = 32_768
@@ -140,7 +140,7 @@ class Controller(Generic[SchedulerT]):
         self._herald_count += len(schedule.heralds)
         self._report_heralds(schedule.heralds)
         if host.is_tracing:
-            tracing.trace_schedule(host, schedule)
+            tracing.trace_schedule(host, schedule, self.scheduler.pause_ns)
         self._send_schedule(schedule)
         for number in self.scheduler.take_faulted_runs():
             host.fault_run(host.runs[number])
@@ -195,18 +195,16 @@ class Controller(Generic[SchedulerT]):
                 host.runs[run].session.report.ready_ends.append(ReadyReport(run, key, pair=(position // 2, sequence)))
             records = select_rows(records, ~is_reservation)
         for shard, group in group_rows(records, records["run"] % host.layout.shard_count):
-            session, is_abort = host.sessions[shard], group["kind"] == RowKind.ABORT
+            session, is_herald = host.sessions[shard], group["kind"] <= RowKind.LOST_HERALD
             session.latest_ns = max(session.latest_ns, last_ns := int(group["time_ns"][-1]) - offset_ns)
-            if is_abort.any():
-                session.report.aborts += [
-                    AbortReport(*row) for row in group[["run", "key", "value"]][is_abort].tolist()
-                ]
-                if not len(group := select_rows(group, ~is_abort)):
-                    continue
             rows = np.zeros(len(group), ROW_TYPE)
-            for field in ("run", "key", "kind", "position", "link", "sequence"):
+            for field in ("run", "key", "kind", "value", "position", "link", "sequence", "storage_ns"):
                 rows[field] = group[field]
             rows["time_us"] = (group["time_ns"] - offset_ns) // 1000
+            if not is_herald.all():
+                session.report.end_rows += select_rows(rows, ~is_herald).tobytes()
+                if not len(rows := select_rows(rows, is_herald)):
+                    continue
             number, encoded = session.next_herald_number, rows.tobytes()
             session.next_herald_number += len(rows)
             host.copier.add_herald(session, shard, session.identity, number, encoded, last_ns // 1000)

@@ -13,13 +13,13 @@ from qlease.protocol.report_codec import RowKind
 UseTimer = Callable[[Records, Records], Records]
 
 
-def trace_schedule(host: DeviceHost, schedule: Schedule) -> None:
+def trace_schedule(host: DeviceHost, schedule: Schedule, pause_ns: int) -> None:
     fields = ["run", "key", "kind", "position", "sequence", "link", "time_ns", "requested_ns"]
     for number, key, kind, position, sequence, link, birth_ns, requested_ns in schedule.heralds[fields].tolist():
         if kind in (RowKind.HERALD, RowKind.LOST_HERALD):
             run, is_lost = host.runs[number], kind == RowKind.LOST_HERALD
             header = (*host.date_trace(run, birth_ns), run.format_pair_id(key, position // 2, sequence), link)
-            host.write_trace(HeraldTrace(*header, is_lost, birth_ns, requested_ns))
+            host.write_trace(HeraldTrace(*header, is_lost, birth_ns, requested_ns, pause_ns=pause_ns))
     trace_slots(host, schedule.slots)
 
 

@@ -1,0 +1,89 @@
+"""Bell-diagonal states and their purification by DEJMPS. The functions accept floats or NumPy arrays.
+
+A *state* has the expectation values of the pair's three stabilizers XX, -YY and ZZ. All three equal the Werner
+parameter in a Werner state. Storage multiplies them by one factor, and a swap multiplies those of its two pairs.
+"""
+
+import math
+from bisect import bisect_right
+from collections.abc import Sequence
+from itertools import groupby
+from typing import Any, Final
+
+import msgspec
+
+from qlease.model.testbed import Testbed
+
+State = tuple[Any, Any, Any]
+
+MAX_ROUND_COUNT: Final = 2
+MAX_PAIR_COUNT: Final = 1 << MAX_ROUND_COUNT
+# The inputs of a hop's rounds are its pairs in the order of their births, and then the outputs of the first rounds.
+# Each even input is kept, and the next is measured. This has the pair that holds each input.
+INPUT_PAIRS: Final = (0, 1, 2, 3, 0, 2)
+
+
+class PairNoise(msgspec.Struct, frozen=True):
+    """The noise of a program's pairs, which later versions of the testbed do not change.
+
+    The links below `link_stops[i]`, from the previous stop on, have `initial_fidelities[i]`.
+    """
+
+    coherence_ns: int
+    link_stops: tuple[int, ...]
+    initial_fidelities: tuple[float, ...]
+
+    def has_link(self, link: int) -> bool:
+        return bool(self.link_stops) and link < self.link_stops[-1]
+
+    def get_initial_fidelity(self, link: int) -> float:
+        return self.initial_fidelities[bisect_right(self.link_stops, link)]
+
+
+def extract_pair_noise(testbed: Testbed) -> PairNoise:
+    stops, fidelities = [0], []
+    for fidelity, links in groupby(link.initial_fidelity for link in testbed.links):
+        stops.append(stops[-1] + len(list(links)))
+        fidelities.append(fidelity)
+    return PairNoise(testbed.coherence_ns, tuple(stops[1:]), tuple(fidelities))
+
+
+def count_required_slots(round_count: int, is_swapping: bool) -> int:
+    """Return the communication qubits that a processor needs. One that swaps also holds the other link's output."""
+    return round_count + 1 + is_swapping
+
+
+def count_inputs(round_count: Any) -> Any:
+    return (2 << round_count) - 2
+
+
+def decay_state(state: State, storage_ns: Any, coherence_ns: float) -> State:
+    """`storage_ns` is summed over the halves."""
+    factor = math.e ** (-storage_ns / coherence_ns)
+    return state[0] * factor, state[1] * factor, state[2] * factor
+
+
+def purify_states(kept: State, measured: State) -> tuple[Any, State]:
+    """Return the probability that a round succeeds, and the state of the kept pair then."""
+    (x, y, z), (other_x, other_y, other_z) = kept, measured
+    norm = 1 + y * other_y
+    return norm / 2, ((x * other_x + z * other_z) / norm, (x * other_z + z * other_x) / norm, (y + other_y) / norm)
+
+
+def compute_state_fidelity(state: State) -> Any:
+    return (1 + state[0] + state[1] + state[2]) / 4
+
+
+def compute_error_probabilities(state: State) -> State:
+    """Return the probabilities of a Z, an X and a Y error of the pair."""
+    x, y, z = state
+    return (1 - x - y + z) / 4, (1 + x - y - z) / 4, (1 - x + y - z) / 4
+
+
+def compute_purified_state(werner_parameter: Any, storages_ns: Sequence[Any], coherence_ns: float) -> State:
+    """Return the output of a hop's rounds, given the storage time of each of their inputs."""
+    states = [(werner_parameter,) * 3] * (len(storages_ns) // 2 + 1)
+    for kept in range(0, len(storages_ns), 2):
+        inputs = (decay_state(states[index], storages_ns[index], coherence_ns) for index in (kept, kept + 1))
+        states.append(purify_states(*inputs)[1])
+    return states[-1]
