@@ -89,3 +89,19 @@ decode, and a changed `apply`. Under load, the first rolling restarts paused a c
 process load its code before the old one stops. The longest pause was then still 3.3 to 3.4 s: a shard had given a program to the open long poll of a
 stopped sampler, whose claim lapsed after 3 s. The claim of a short job now lapses after 1 s, and the longest pause is 1.2 to 1.3 s. I did not measure
 that without the early loading; with it, no restart of a worker paused a client for 1.2 s.
+
+## Pauses under load
+
+`python benchmarks/online_changes.py local|deployment|upgrade` makes each change under the load of four clients, and prints the longest time that one waits for a
+program or a result. These are single runs on `small`, with 3 coordinators, fsync on and `time_scale` 1. All processes shared three cores with other work.
+
+| Change | Longest pause (s) |
+|---|---|
+| None | 0.2 to 0.3 |
+| `set`, `add-host`, `--gateways`, an update of noise, `upgrade` | 0.2 to 0.5 |
+| An update of rates, links or processors | 0.4 to 0.6 |
+| `--relays`, `--workers`, `remove-host` | 0.3 to 1.0 |
+| `--shards`, from 1 to 2 and to 4 | 0.5 to 1.1 |
+| A rolling restart to a later release, or back | 1.2 to 1.3 |
+
+With `--testbed reference`, the longest was 1.5 s, for 4 shards. No program failed, and earlier results were byte-identical.
