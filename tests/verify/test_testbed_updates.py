@@ -19,6 +19,7 @@ from qlease.protocol.node import Kind
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.map_changes import SimulatedOperator, list_testbed_fields
+from tests.expected_failures import expect_failure
 from tests.verify.harness import assert_no_violation, create_cluster, submit_mirror_program, wait_for_results
 
 TIMEOUT_NS = 30 * SECOND
@@ -79,6 +80,23 @@ def test_programs_leave_a_removed_link_and_use_an_added_processor():
     assert cluster.call(cluster.groups[0], GetTestbed(), TestbedVersion).declared == spec
 
 
+@pytest.mark.parametrize(
+    "fields",
+    [{"communication_qubits": 1}, {"coordinator_round_trip_ms": 90}, {"data_qubits": 0}],
+    ids=["cannot swap", "too distant", "no data qubits"],
+)
+def test_program_leaves_a_processor_that_an_update_makes_unusable_for_it(fields):
+    cluster = create_cluster(RING)
+    program = generate_mirror_program(Random(0), (0, 2), 40, pinned="communication_qubits" in fields, executions=40)
+    auditor, job = SimulatedAuditor(cluster), cluster.submit(program.submission, expected=program.expected)
+    wait_for_results(cluster, job, TIMEOUT_NS)
+    processor = list_remote_results(cluster, job)[0].route[1]
+    update_testbed(cluster, replace(RING, processor_overrides=(ProcessorOverride(processor, **fields),)))
+    assert cluster.run_until_done(10 * SECOND)
+    assert processor not in list_remote_results(cluster, job)[-1].route
+    assert_no_violation(auditor.audit_after_recovery())
+
+
 def test_noisy_program_is_sampled_after_it_has_moved_to_an_added_processor():
     first = TestbedSpec(processor_count=2, links=((0, 1),), readout_error=0.001, t1_ms=10_000)
     cluster = create_cluster(first)
@@ -123,6 +141,23 @@ def test_lifetime_rises_only_without_programs_of_a_shorter_one():
     update_testbed(cluster, longer)
     history = cluster.simulator.get_node(cluster.find_leader(cluster.groups[1])).state.layouts.history
     assert [history.can_run(version) for version in (1, 2, 3)] == [False, True, False]
+
+
+@expect_failure(
+    "the workers apply the lifetime of their own version to every run", "assert not report.violation_counts"
+)
+def test_program_that_arrives_while_the_lifetime_rises_uses_no_pair_beyond_its_own():
+    first = replace(RING, links=RING.links[:3], success_probability=0.005)
+    cluster = create_cluster(first)
+    auditor, longer = SimulatedAuditor(cluster), replace_testbed(cluster.layout, replace(first, pair_lifetime_ms=400))
+    cluster.run_until(SECOND)
+    cluster.call(
+        cluster.groups[0], ChangeMap("test", encode_map(replace(cluster.cluster_map, layout=longer))), NoneType
+    )
+    job = submit_mirror_program(cluster, (0, 3), gate_count=10)
+    report = auditor.audit_after_recovery()
+    assert (job.status.state, job.status.testbed_version) == ("completed", 1)
+    assert not report.violation_counts.get("P2")
 
 
 def test_remaining_processors_have_their_declared_values():

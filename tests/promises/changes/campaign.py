@@ -266,7 +266,8 @@ class Campaign:
     def find_leaderless_groups(self):
         cluster = self.deployment.open_plan()
         statuses = cluster.query_replicas(cluster.layout.list_replicas())
-        return sum(status.is_leader for status in statuses.values()) <= cluster.layout.shard_count and statuses
+        is_short = sum(status.is_leader for status in statuses.values()) <= cluster.layout.shard_count
+        return is_short and "a group has no leader"
 
     def run_turn(self, executor):
         deployment, random = self.deployment, self.random

@@ -124,6 +124,8 @@ class ProgramKeeper:
             self._track_program(program.id, record.version)
             if index % 16 == 15:
                 yield
+        if self._layout.device_version > 1:
+            self.dispatcher.suspend_unfit_programs(self.read_time_s())
 
     def commit_admission(self, program: ScheduledProgram) -> None:
         """Replicate a program that admission has added to the table, unless its start has already done so."""

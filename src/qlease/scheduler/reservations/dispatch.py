@@ -134,6 +134,24 @@ class Dispatcher:
             ):
                 self._suspend_program(program, None, now_s)
 
+    def suspend_unfit_programs(self, now_s: float) -> None:
+        """Suspend the restored programs whose routes or data qubits an update of the testbed has taken away."""
+        network = self.network
+        for program in reversed(self.table.list_running()):
+            assert program.plan is not None
+            processors, swapping = (
+                program.plan.footprint.processors,
+                network.model.choose_swapping(program.demand.options),
+            )
+            has_qubits = (self.table.running_load.data_qubits[processors] <= network.data_qubits[processors]).all()
+            if not has_qubits or not all(
+                all(network.can_swap[index] for index in route[1:-1])
+                and network.model.get_profile(route, swapping).is_usable
+                for routes in program.plan.placement.routes
+                for route in routes
+            ):
+                self._suspend_program(program, None, now_s)
+
     def shed_programs(self, now_s: float) -> None:
         """Suspend the programs with the highest ranks, down to the running limit. Short ones stay."""
         self.advance_time(now_s)
