@@ -102,7 +102,8 @@ def measure_cancellation(client: Client) -> None:
     part_size, durations_s = client.get_testbed().data_qubits, []
     for _ in range(5):
         holder = wait_for_progress(submit_chain(client, LONG_GATE_COUNT, part_size, (0, 1)))
-        waiter = submit_chain(client, 1, part_size, (0, 1))
+        # A program of under 0.1 s would preempt the holder instead of waiting.
+        waiter = submit_chain(client, 301, part_size, (0, 1))
         assert waiter.get_status(wait_s=0.3).state == "queued"
         started_s = time.monotonic()
         holder.cancel()
