@@ -65,6 +65,19 @@ def test_user_is_refused_at_the_quota_until_a_deletion_or_a_larger_quota(cluster
     assert run_programs(cluster, 1, 1000)[0].status
 
 
+def test_finished_program_reserves_nothing(cluster):
+    """A finished program stays in memory for 2 s, and for 120 s after its worker has failed."""
+    job = cluster.submit(Submission(CIRCUIT, shots=1000, ideal=True))
+    assert cluster.run_until_done()
+    usages = cluster.call(
+        cluster.groups[1 + (shard := cluster.layout.get_shard(job.id))],
+        api.GetStorageUsage(None),
+        dict[str, StorageUsage],
+    )
+    assert job.id in harness.get_leader(cluster, shard).state.programs
+    assert usages[job.user].reserved_bytes == 0 < usages[job.user].stored_bytes
+
+
 def test_program_that_alone_exceeds_the_quota_is_refused(cluster):
     assert "quota: user researcher stores 0.00 MiB" in run_programs(cluster, 1, 15_000)[0].refusal.message
 

@@ -133,9 +133,9 @@ class LedgerQueries:
             if user in (None, program.record.user):
                 usage = usages.setdefault(program.record.user, StorageUsage())
                 usage.stored_bytes += stored_bytes
-                usage.reserved_bytes += max(
-                    estimate_stored_bytes(program.compiled.demand, program.packed) - stored_bytes, 0
-                )
+                if program.record.finished_us is None:
+                    estimated_bytes = estimate_stored_bytes(program.compiled.demand, program.packed)
+                    usage.reserved_bytes += max(estimated_bytes - stored_bytes, 0)
         return usages
 
     def list_statuses(
