@@ -14,6 +14,8 @@ import msgspec
 import typer
 from msgspec import inspect as schema
 
+import qlease
+from qlease import analysis
 from qlease.cli.application import build_app
 from qlease.compiler import limits
 from qlease.gateway.application import ROUTES
@@ -223,6 +225,30 @@ def build_limits_page() -> list[str]:
     ]
 
 
+def describe_callable(name: str, member: object) -> list[str]:
+    """Return the row of a function or a property, with the first paragraph of its docstring."""
+    summary = (inspect.getdoc(member) or "").partition("\n\n")[0]
+    if isinstance(member, property):
+        return [f"`{name}`", summary]
+    parameters = [
+        parameter.replace(annotation=inspect.Parameter.empty)
+        for parameter in inspect.signature(member).parameters.values()
+        if parameter.name != "self"
+    ]
+    return [f"`{name}{inspect.Signature(parameters)}`", summary]
+
+
+def build_python_page() -> list[str]:
+    blocks = ["# Python classes and functions", "`help()` also shows the types, and the rest of each docstring."]
+    for owner in (qlease.Client, qlease.VirtualCluster, qlease.Job, qlease.Batch, qlease.ProgramRecord):
+        members = inspect.getmembers(owner, lambda member: inspect.isfunction(member) or isinstance(member, property))
+        rows = [describe_callable(name, member) for name, member in members if not name.startswith("_")]
+        blocks += [f"## {owner.__name__}", format_table(["Member", "Action"], rows)]
+    functions = [(name, getattr(analysis, name)) for name in sorted(analysis.__all__)]
+    rows = [describe_callable(name, function) for name, function in functions if inspect.isfunction(function)]
+    return [*blocks, "## qlease.analysis", format_table(["Function", "Action"], rows)]
+
+
 def build_pages() -> dict[Path, str]:
     """Return the text of each generated page."""
     pages = {
@@ -230,6 +256,7 @@ def build_pages() -> dict[Path, str]:
         "settings.md": build_settings_page(),
         "testbed-keys.md": build_testbed_page(),
         "http.md": build_http_page(),
+        "python.md": build_python_page(),
         "limits.md": build_limits_page(),
     }
     return {REFERENCE_DIRECTORY / name: "\n\n".join([HEADER, *blocks]) + "\n" for name, blocks in pages.items()}

@@ -112,6 +112,7 @@ class VirtualCluster(Runner):
         """Do nothing: no process or connection exists."""
 
     def get_testbed(self) -> TestbedSpec:
+        """Return the simulated testbed."""
         return self._testbed
 
     def submit(
@@ -121,6 +122,7 @@ class VirtualCluster(Runner):
         admission_timeout_s: float = 0.0,
         **options: Unpack[SubmissionOptions],
     ) -> VirtualJob:
+        """Like `Client.submit`, but return only when the program has finished."""
         submission, cluster = self._prepare_run(build_submission(circuit, **options))
         job = cluster.submit(submission)
         self._finish_run(cluster)
@@ -134,6 +136,7 @@ class VirtualCluster(Runner):
         admission_timeout_s: float = 0.0,
         **options: Unpack[SubmissionOptions],
     ) -> VirtualBatch:
+        """Like `Client.submit_batch`, but return only when the batch has finished."""
         submission, cluster = self._prepare_run(build_batch_submission(circuit, bindings, **options))
         settings = cluster.layout.settings
         max_count = max(1, min(MAX_PROGRAMS, settings.max_running_programs + settings.max_queued_programs // 2))

@@ -121,6 +121,7 @@ class Client(Runner):
         )
 
     def close(self) -> None:
+        """Close the connections. Submitted programs continue."""
         self._connection.close()
 
     @property
@@ -260,6 +261,7 @@ class Client(Runner):
         return programs
 
     def get_testbed(self) -> TestbedSpec:
+        """Return the cluster's present testbed."""
         return self._connection.call("GET", "/v1/testbed", TestbedSpec)
 
     def get_configuration(self) -> "Configuration":
@@ -283,6 +285,7 @@ class Client(Runner):
         return self._connection.call("GET", "/v1/cluster", dict)
 
     def get_current_user(self) -> User:
+        """Return the token's user."""
         return self._connection.call("GET", "/v1/me", User)
 
     def create_user(self, name: str, **options: Unpack[UserOptions]) -> str:
@@ -290,7 +293,7 @@ class Client(Runner):
         return self._send_change("POST", "/v1/users", _IssuedToken, {"name": name, **options}).token
 
     def list_users(self) -> list[User]:
-        """Needs the admin role."""
+        """Return every user. Needs the admin role."""
         return self._connection.call("GET", "/v1/users", _UserPage).users
 
     def update_user(self, name: str, **options: Unpack[UserOptions]) -> User:
@@ -339,7 +342,7 @@ class Client(Runner):
         return self._connection.call("GET", "/v1/storage", _StoragePage).users
 
     def get_archive(self) -> ArchiveReport:
-        """Needs the admin role."""
+        """Return the body of `GET /v1/archive`. Needs the admin role."""
         return self._connection.call("GET", "/v1/archive", ArchiveReport)
 
     def set_archive(self, url: str | None, *, after_s: float | None = None) -> ArchiveReport:

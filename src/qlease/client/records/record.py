@@ -188,6 +188,7 @@ class ProgramRecord(_SavedRecord):
         submission: Submission | None,
         batch_submission: Submission | None = None,
     ) -> "ProgramRecord":
+        """Return a copy that also has what `rerun_record` needs."""
         partition = _find_partition(self.result_table)
         provenance = Provenance(
             configuration.version, engine, configuration.settings, submission, partition, batch_submission
