@@ -195,7 +195,8 @@ def _format_result(result: "OperationResult") -> str:
     line += f"  qubits {_join(result.qubits):<8}  processors {_join(result.processors):<7}"
     if result.pairs is None:
         return line.rstrip()
-    return f"{line}  hops {len(result.pairs)}  pair age {result.pair_age_ms:.1f} ms  fidelity {result.fidelity:.4f}"
+    hop_count = len(result.route or ()) - 1
+    return f"{line}  hops {hop_count}  pair age {result.pair_age_ms:.1f} ms  fidelity {result.fidelity:.4f}"
 
 
 def _format_pair(pair: "PairRecord") -> str:

@@ -39,6 +39,14 @@ SUBMISSION_OPTIONS: dict[str, tuple[Any, Any]] = {
         float,
         Option("--cutoff-ms", metavar="MS", help="Longest time from the first herald of an attempt to its last."),
     ),
+    "min_pair_fidelity": (
+        float,
+        Option("--min-pair-fidelity", metavar="F", help="Lowest fidelity of a remote operation's pair."),
+    ),
+    "purification_rounds": (
+        int,
+        Option("--purification-rounds", metavar="N", help="DEJMPS rounds on each link [0, or as the minimum needs]."),
+    ),
     "relaxation": (
         Relaxation,
         Option("--relaxation", help="twirled allows approximate counts if exact T1 decay is too costly [exact]."),

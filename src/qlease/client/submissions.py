@@ -31,6 +31,8 @@ class SubmissionOptions(TypedDict, total=False):
     noise: Mapping[str, float] | ProgramNoise | None
     swapping: Literal["parallel", "sequential"] | None
     cutoff_ms: float | None
+    min_pair_fidelity: float | None
+    purification_rounds: int | None
     relaxation: Relaxation
     max_iterations: int | None
     optimize: bool | None

@@ -22,6 +22,7 @@ from qlease.model.circuit import Circuit, Gate, Points, view_int32
 from qlease.model.errors import InvalidInputError, LimitExceededError, ProgramRefusedError, QleaseError, build_error
 from qlease.model.frame import CorrectionMode
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Submission
+from qlease.model.purification import extract_pair_noise
 from qlease.model.testbed import Testbed, TestbedSpec, build_program_testbed
 from qlease.model.testbed_file import check_coherence_times
 from qlease.protocol.program_codec import encode_program
@@ -146,6 +147,8 @@ def _compile_circuit(
             deadline_s=submission.deadline_s,
         )
         demand = msgspec.structs.replace(dependencies.demand, options=submission.get_run_options())
+        if submission.min_pair_fidelity or submission.purification_rounds:
+            demand = msgspec.structs.replace(demand, pair_noise=extract_pair_noise(testbed))
         return dependencies._replace(demand=demand)
 
     written = analyze(circuit, partition.parts)

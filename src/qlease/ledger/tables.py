@@ -26,6 +26,9 @@ END_TIMES_ROW = Struct("<2q")
 SWAP_TIMES_ROW = Struct("<q")
 # Link, sequence, measured bits (Z basis at the hop's start + 2 * X basis at its end).
 HOP_ROW = Struct("<3q")
+# For each hop of a program that may purify: the number of inputs of its rounds, which is 0, 2 or 6, the sequences of
+# three sacrificed pairs, and the storage time in nanoseconds of each of six inputs. Unused values are 0.
+PURIFICATION_ROW = Struct("<10q")
 # Key, epoch, hop, sequence, link, birth, time of the final state, outcome.
 PAIR_ROW = Struct("<8q")
 

@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from qlease.model.circuit import Circuit
 from qlease.model.graph import ProgramGraph
-from qlease.model.purification import PairNoise
+from qlease.model.purification import MAX_ROUND_COUNT, PairNoise
 from qlease.model.testbed import ProcessorSpec, ProgramNoise
 
 ProgramState = Literal["queued", "running", "completed", "failed", "cancelled"]
@@ -44,6 +44,14 @@ class RunOptions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     swapping: Literal["parallel", "sequential"] | None = None
     # The longest time from the first herald of a multi-hop attempt to its last.
     cutoff_ms: Annotated[float, Meta(gt=0, le=1e12)] | None = None
+    # No remote operation has a lower `fidelity`. The program is refused if no route can reach it.
+    min_pair_fidelity: Annotated[float, Meta(gt=0, le=1)] | None = None
+    # The rounds of DEJMPS on each link. The default is 0, or for each route what `min_pair_fidelity` needs.
+    purification_rounds: Annotated[int, Meta(ge=0, le=MAX_ROUND_COUNT)] | None = None
+
+    @property
+    def may_purify(self) -> bool:
+        return bool(self.min_pair_fidelity if self.purification_rounds is None else self.purification_rounds)
 
     def get_run_options(self) -> "RunOptions":
         """Return these fields without those of a subclass."""
@@ -259,7 +267,7 @@ class ProgramStatus(RunOptions, frozen=True, kw_only=True, omit_defaults=False):
     rollback_count: int
     # The pairs that were generated for it.
     heralded_pair_count: int
-    # The pairs that its results have used.
+    # The pairs that its results have used, with those that purification sacrificed.
     consumed_pair_count: int
     # Each part's processor.
     processors: tuple[int, ...] | None

@@ -33,7 +33,7 @@ class OperationResult(msgspec.Struct, frozen=True, omit_defaults=True, gc=False)
     epoch: int
     # The bits that it reads.
     condition_clbits: tuple[int, ...] | None = None
-    # Remote only: one pair ID for each hop of `route`.
+    # Remote only: one pair ID for each hop of `route`. With purification, the sacrificed pairs follow, hop by hop.
     pairs: tuple[str, ...] | None = None
     # Remote only: the processors from the first qubit's to the second's.
     route: tuple[int, ...] | None = None
@@ -58,6 +58,12 @@ class OperationResult(msgspec.Struct, frozen=True, omit_defaults=True, gc=False)
     frame: int = 0
     # Its index in the circuit as written, if that was rewritten.
     source_operation: int | None = None
+    # Purified only: the part of `storage_ms` that preceded each input's round, hop by hop. A hop has 2 inputs with one
+    # round. With two it has 6: its four pairs, and then the outputs of their rounds.
+    purification_storage_ms: tuple[float, ...] | None = None
+    # Purified only: the probabilities that the pair left only the first qubit's Pauli of `corrections`, only the
+    # second's, and both. They sum to 1 - `fidelity`.
+    pair_errors: tuple[float, float, float] | None = None
 
 
 def resolve_result_columns(columns: Sequence[str] | None) -> tuple[str, ...]:
@@ -171,3 +177,5 @@ class SamplingJob(msgspec.Struct, frozen=True):
     is_twirling_allowed: bool = True
     # Whether `Demand.barrier_ns` is set.
     has_barriers: bool = False
+    # The three `OperationResult.pair_errors` (float64) of each remote operation, if the program may purify.
+    pair_errors: bytes = b""

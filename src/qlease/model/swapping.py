@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import RunOptions
-from qlease.model.purification import PairNoise
+from qlease.model.purification import MAX_ROUND_COUNT, PairNoise
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND
@@ -39,13 +39,15 @@ def choose_swapping(
     """
     is_sequential = (options.swapping or settings.swapping) == "sequential" and not settings.is_pooling
     cutoff_ns = testbed.lifetime_ns if options.cutoff_ms is None else testbed.scale(options.cutoff_ms * MILLISECOND)
-    quality = None if noise is None else PairQuality(0.0, range(1), noise)
+    first_count = options.purification_rounds or 0
+    round_counts = range(first_count, (first_count or options.may_purify * MAX_ROUND_COUNT) + 1)
+    quality = None if noise is None else PairQuality(options.min_pair_fidelity or 0.0, round_counts, noise)
     return Swapping(is_sequential, min(cutoff_ns, testbed.lifetime_ns), quality)
 
 
 def check_swapping_options(settings: Settings, options: RunOptions) -> None:
     """Raise `ProgramRefusedError` if the cluster's policy would ignore one of `options`."""
-    fields = [name for name in ("cutoff_ms",) if getattr(options, name)]
+    fields = [name for name in ("cutoff_ms", "min_pair_fidelity", "purification_rounds") if getattr(options, name)]
     if settings.is_pooling and (fields or options.swapping == "sequential"):
         field = fields[0] if fields else "swapping = sequential"
         raise ProgramRefusedError(

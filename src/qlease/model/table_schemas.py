@@ -30,6 +30,8 @@ RESULT_SCHEMA = pa.schema(
         "executed_at": pa.float64(),
         "frame": pa.int32(),
         "source_operation": pa.int64(),
+        "purification_storage_ms": pa.list_(pa.float64()),
+        "pair_errors": pa.list_(pa.float64()),
     }
 )
 PAIR_SCHEMA = pa.schema(

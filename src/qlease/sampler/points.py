@@ -10,7 +10,7 @@ from qlease.model.results import SamplingJob
 
 # The bytes per row of the columns that have a row for each listed operation number, and for every operation.
 _LISTED_COLUMNS = {
-    "operation_numbers": {"residuals": 1, "fidelities": 8, "corrections": 1},
+    "operation_numbers": {"residuals": 1, "fidelities": 8, "pair_errors": 24, "corrections": 1},
     "frame_numbers": {"frame_values": 1},
 }
 _OPERATION_COLUMNS = {"executed_times_ns": 8, "processors": 8, "end_leads_ns": 16}

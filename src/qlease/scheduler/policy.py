@@ -38,7 +38,7 @@ class PlacementRequest:
 
     @functools.cached_property
     def swapping(self) -> Swapping:
-        return self.network.model.choose_swapping(self.demand.options)
+        return self.network.model.choose_swapping(self.demand.options, self.demand.pair_noise)
 
     @functools.cached_property
     def router(self) -> LoadAwareRouter:

@@ -83,6 +83,10 @@ def book_next_attempt(tables: Tables, run: int, first_route: int) -> None:
             if blocker_count == 0:
                 queue.waiters = delete_root(tables, queue.waiters)
                 queue.earliest_ns = tables.counters[0].now_ns + record.allowance_ns - tables.counters[0].max_slack_ns
+                if queue.owed_count >= route.hop_count:
+                    _yield_turn(tables, index, route.hop_count)
+                    return
+                queue.owed_count += route.hop_count * ((1 << route.round_count) - 1)
                 assign_route(tables, index, route)
                 if claims_by_hop:
                     begin_claim(tables, index)
@@ -125,6 +129,17 @@ def clear_booking_queues(tables: Tables, run: int) -> None:
     for index in range(record.first_route, record.first_route + record.route_count):
         while tables.routes[index].waiters:
             tables.routes[index].waiters = delete_root(tables, tables.routes[index].waiters)
+
+
+@jit
+def _yield_turn(tables: Tables, index: int, pair_count: int) -> None:
+    """Queue the attempt like a new one, in payment for `pair_count` sacrificed pairs. Without others, that is free."""
+    attempt = tables.attempts[index]
+    queue, deadline_ns = get_queue(tables, attempt), tables.counters[0].now_ns + tables.runs[attempt.run].allowance_ns
+    queue.owed_count -= pair_count
+    attempt.deadline_ns = max(attempt.deadline_ns, deadline_ns)
+    queue.waiters = insert_node(tables, queue.waiters, attempt.deadline_ns, BEGIN_ATTEMPT, index, 0)
+    serve_queue(tables, attempt)
 
 
 @jit

@@ -60,7 +60,7 @@ def compute_budget_wait_ns(tables: Tables, index: int, times: EndTimes) -> int:
         has_previous = stop > 0 and tables.hops[index, stop - 1].state == HERALDED
         half_count += has_previous != (stop < attempt.hop_count and tables.hops[index, stop].state == HERALDED)
     min_wait_ns = tables.links[tables.hops[index, 0].link].generation_ns // _CHECK_COUNT + 1
-    return int(max(min(spare_ns / max(half_count, 1), NEVER_NS >> 2), min_wait_ns))
+    return int(max(min(spare_ns / max(half_count, 1) + 1, NEVER_NS >> 2), min_wait_ns))
 
 
 @jit

@@ -1,6 +1,6 @@
 """The protocols `try-release` and `wound-wait`, in which a claim travels along its route and takes one stop at a time.
 
-At a conflict, `wound-wait` aborts a younger claim that has not crossed its route, or else waits, so waits form no
+At a conflict, `wound-wait` aborts a younger, unfinished claim for each slot, or else waits, so waits form no
 cycle. `try-release` aborts and backs off. After its longest backoff it does as `wound-wait`, so it cannot starve.
 """
 
@@ -67,7 +67,7 @@ def claim_stop(tables: Tables, index: int, position: int) -> None:
             _book_links(tables, index, now_ns + hop.offset_ns)
     elif _should_wait(tables, index):
         add_waiter(tables, blocker, attempt.claim_number, CLAIM_STOP, index, position)
-        if blocker < 0:
+        for _ in range(count_claimed_slots(tables.processors[hop.processor], attempt, position) if blocker < 0 else 0):
             _abort_younger_claim(tables, hop.processor, attempt.claim_number)
     else:
         fail_attempt(tables, index, _BOOKING_CONFLICT, now_ns)

@@ -11,6 +11,7 @@ from qlease.devices.kernel.generation import append_herald, draw_uniform, fault_
 from qlease.devices.kernel.heap import schedule_event
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.links import close_order, order_pair
+from qlease.devices.kernel.routes import get_queue
 from qlease.devices.kernel.tables import END_ROUND, NEVER_NS, PLANNED, RELEASE_SLOTS, Record, Tables
 from qlease.model.purification import INPUT_PAIRS, MAX_PAIR_COUNT, MAX_ROUND_COUNT
 from qlease.protocol.report_codec import RowKind
@@ -142,6 +143,8 @@ def _discard_inputs(tables: Tables, index: int, position: int, number: int) -> N
     for pair in range(INPUT_PAIRS[number], MAX_PAIR_COUNT if number == _FIRST_OUTPUT else number + 2):
         row = append_herald(tables, attempt, _FAILED_ROUND_KIND, 2 * position + 1)
         row.sequence = get_input(tables, index, position, pair).sequence
+        get_queue(tables, attempt).owed_count += 1
+        tables.links[tables.hops[index, position].link].booking_turn -= 1
     if INPUT_PAIRS[number] == 0:
         get_input(tables, index, position, 0).birth_ns = NEVER_NS
         attempt.expiry_ns = attempt.oldest_ns = attempt.first_herald_ns = NEVER_NS

@@ -85,7 +85,10 @@ FRAME_NODE: Final = _define_record(int32="first_edge edge_count input_count oper
 # The first route between two parts has the queue of their attempts, which `is_served` by one event, waiter or claim.
 # No attempt competes with a deadline before `earliest_ns`.
 # With sequential swaps, `generation_step` is as `choose_generation_step` returns it.
-ROUTE: Final = _define_record("first_stop hop_count waiters is_served earliest_ns generation_step round_count")
+# Purification has taken `owed_count` pairs beyond one for each hop and turn, for which the queue yields later turns.
+ROUTE: Final = _define_record(
+    "first_stop hop_count waiters is_served earliest_ns generation_step round_count owed_count"
+)
 # A processor of a route, and the link to the next.
 STOP: Final = _define_record(int32="processor link", float64="werner_parameter")
 # The `first_` fields are the offsets of the run's segments in the arrays that all runs share.

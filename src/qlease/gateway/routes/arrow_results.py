@@ -21,11 +21,12 @@ from qlease.ledger.stored.pages import (
     Page,
     PairPage,
     ResultPage,
-    compute_hop_indices,
     compute_routes,
+    list_purification_values,
     split_bit_pairs,
     unpack_requested_rows,
 )
+from qlease.ledger.stored.purified_hops import has_rounds, list_route_pairs
 from qlease.ledger.tables import Mask, Table, expand_ranges, unpack_columns
 from qlease.model.circuit import GATE_NAMES
 from qlease.model.table_schemas import PAIR_SCHEMA, build_result_schema
@@ -114,7 +115,7 @@ class _ColumnBuilder:
             case "condition_clbits":
                 return self._build_condition_clbits()
             case "pairs":
-                return self._build_remote_lists(self._build_hop_ids(), remotes[0])
+                return self._build_pair_lists()
             case "route":
                 routes = compute_routes(page, results[3][self._remote_rows], remotes, hops)
                 return self._build_remote_lists(_build_indices(routes), remotes[0] + 1)
@@ -122,6 +123,12 @@ class _ColumnBuilder:
                 return self._build_remote_lists(_build_indices(split_bit_pairs(hops[2])), 2 * remotes[0])
             case "corrections":
                 return _build_lists(_build_indices(split_bit_pairs(remotes[4])), 2 * self._is_remote, self._is_remote)
+            case "purification_storage_ms" | "pair_errors":
+                if not has_rounds(hops):
+                    return pa.nulls(results.shape[1], pa.list_(pa.float64()))
+                values, lengths = list_purification_values(page, remotes, hops)[name]
+                lengths = self._scatter_remote_values(lengths)
+                return _build_lists(_build_numbers(values), lengths, lengths > 0)
             case "frame":
                 return _build_numbers(results[8].astype(np.int32), results[8] != 0)
             case "source_operation":
@@ -146,11 +153,11 @@ class _ColumnBuilder:
         values = np.fromiter(chain.from_iterable(bits), np.int32)[bit_indices]
         return _build_lists(_build_indices(values), lengths, has_condition)
 
-    def _build_hop_ids(self) -> pa.Array:
-        page, hop_counts, sequences = self._page, self._remotes[0], self._hops[1]
-        numbers = self._results[0][self._remote_rows].repeat(hop_counts)
-        attempts, hop_indices = self._remotes[1].repeat(hop_counts), compute_hop_indices(self._remotes)
-        return _build_pair_ids(page, np.full(len(numbers), page.epoch), numbers, attempts, hop_indices, sequences)
+    def _build_pair_lists(self) -> pa.Array:
+        page, (counts, hop_indices, sequences) = self._page, list_route_pairs(self._remotes, self._hops)
+        numbers, attempts = self._results[0][self._remote_rows].repeat(counts), self._remotes[1].repeat(counts)
+        pair_ids = _build_pair_ids(page, np.full(len(numbers), page.epoch), numbers, attempts, hop_indices, sequences)
+        return self._build_remote_lists(pair_ids, counts)
 
 
 def _build_pair_ids(

@@ -113,4 +113,5 @@ class PlanBuilder:
             is_urgent=compiled.graph.is_urgent,
             has_relaxation=compiled.has_relaxation,
             options=compiled.demand.options,
+            pair_noise=compiled.demand.pair_noise,
         )

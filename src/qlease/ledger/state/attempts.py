@@ -7,12 +7,13 @@ one final state.
 from collections import Counter
 from collections.abc import Callable
 from struct import calcsize
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 
 from qlease.ledger.finality import REPORT_TIMEOUT_NS
 from qlease.ledger.state.clock_offset import correct_end_times
+from qlease.ledger.state.purification import FAILED, apply_rounds, collect_purifications
 from qlease.ledger.state.records import JoinRecord, OpenPair
 from qlease.ledger.tables import (
     REPORT_ROW,
@@ -34,6 +35,8 @@ from qlease.protocol.reports import ATTEMPT_BITS, ATTEMPT_COUNT, NUMBER_BITS, He
 # `ordinal` counts the rows in order of arrival. An attempt `is_joined` while its operation waits for predecessors.
 _OPEN_FIELDS: Final = ROW_FIELDS | {"deadline_us": "q", "ordinal": "q", "is_joined": "q"}
 OPEN_ROW: Final = np.dtype([(name, f"<i{calcsize(code)}") for name, code in _OPEN_FIELDS.items()])
+# The rows of purification sort before an abort.
+_OFF_ROUTE_POSITION: Final = -2
 
 
 class Discards(NamedTuple):
@@ -67,7 +70,10 @@ class Attempts(NamedTuple):
 
 
 class Consumption(NamedTuple):
-    """The rows of consumed attempts, as `tables` describes them, with the run of each row."""
+    """The rows of consumed attempts, as `tables` describes them, with the run of each row.
+
+    The last three are empty unless a live run may purify. `sacrificed_hops` has the index of each of those pairs' hops.
+    """
 
     remote_runs: Table
     by_products: Table
@@ -75,6 +81,9 @@ class Consumption(NamedTuple):
     pair_runs: Table
     hops: bytes
     pairs: bytes
+    purifications: bytes = b""
+    sacrificed_pairs: bytes = b""
+    sacrificed_hops: Table = np.zeros(0, np.int64)
 
 
 class AttemptTable:
@@ -89,6 +98,7 @@ class AttemptTable:
         self.timeout_us = self._lifetime_us + testbed.scale(REPORT_TIMEOUT_NS) // 1000
         # Only of the live runs with another lifetime.
         self._run_lifetimes_us: dict[int, int] = {}
+        self.purifying_runs: set[int] = set()
         self._rows: Rows = np.frombuffer(record.open_rows, OPEN_ROW)
         self._sort_keys: Table = np.empty(0, np.int64)
         self._pair_counts: Counter[int] | None = None
@@ -118,15 +128,19 @@ class AttemptTable:
         rows = self._append_new_rows(now_us)
         slots, is_live = find_values(live_runs, rows["run"])
         attempt_ids = (slots << NUMBER_BITS + ATTEMPT_BITS | rows["key"]) << 1 | rows["is_joined"]
-        sort_keys = _compute_sort_keys(attempt_ids, len(live_runs), rows["position"])
-        is_open, lost = is_live & (rows["kind"] != RowKind.LOST_HERALD), rows[:0]
+        is_open, lost, positions = is_live & (rows["kind"] != RowKind.LOST_HERALD), rows[:0], rows["position"]
+        if self.purifying_runs:
+            is_failed, is_off_route = apply_rounds(rows)
+            is_open, positions = is_open & ~is_failed, np.where(is_off_route, _OFF_ROUTE_POSITION, positions)
+        sort_keys = _compute_sort_keys(attempt_ids, len(live_runs), positions)
         (order,) = is_open.nonzero()
         order = order[sort_stably(sort_keys[order])]
         if len(order) < len(rows):
             lost = take_revoked(rows.compress(~is_open & (rows["kind"] <= RowKind.LOST_HERALD)))
         self._set_rows(rows.take(order))
         self._sort_keys = sort_keys[order]
-        discards = Discards(lost, np.full(len(lost), Outcome.MEMORY_LOSS), lost["ordinal"])
+        outcomes = np.where(lost["value"] == FAILED, Outcome.PURIFICATION_FAILURE, Outcome.MEMORY_LOSS)
+        discards = Discards(lost, outcomes, lost["ordinal"])
         if (aborted := self._remove_aborted_pairs(attempt_ids[order])) is None:
             return discards
         discards = Discards._make(np.concatenate(columns) for columns in zip(discards, aborted, strict=True))
@@ -176,6 +190,12 @@ class AttemptTable:
         pair_epochs = epochs[live_runs.searchsorted(rows["run"][firsts])].repeat(hop_counts)
         is_kept = np.ones(len(rows), np.bool_)
         is_kept[firsts] = is_kept[indices] = is_kept[indices + 1] = False
+        purified: tuple[Any, ...] = ()
+        if self.purifying_runs:
+            purifications, spent, sacrificed, sacrificed_hops = collect_purifications(rows, pairs)
+            is_kept[spent] = False
+            pair_rows = pack_pair_rows(rows.take(sacrificed), pair_epochs[sacrificed_hops], now_us, Outcome.CONSUMED)
+            purified = (purifications, pair_rows, sacrificed_hops)
         self._set_rows(rows.compress(is_kept))
         return Consumption(
             rows["run"][firsts],
@@ -184,6 +204,7 @@ class AttemptTable:
             pairs["run"],
             pack_rows(hops),
             pack_pair_rows(pairs, pair_epochs, now_us, Outcome.CONSUMED),
+            *purified,
         )
 
     def remove_overdue_attempts(self, oldest_us: int) -> tuple[dict[int, RemovedPairs], set[int]]:
@@ -206,6 +227,7 @@ class AttemptTable:
     def remove_run(self, run: int) -> RemovedPairs:
         """Return the live pairs of `run`, none of whose rows may be queued."""
         self._run_lifetimes_us.pop(run, None)
+        self.purifying_runs.discard(run)
         return self._remove_rows(self._rows["run"] == run)
 
     def list_live_pairs(self, run: int) -> list[HeraldReport]:
@@ -293,7 +315,7 @@ class AttemptTable:
 
 def _compute_sort_keys(attempt_ids: Table, slot_count: int, positions: Table) -> Table:
     """Return keys that are consecutive only for neighbors on the route of one attempt."""
-    stride = int(positions.max(initial=0)) + 3
+    stride = int(positions.max(initial=0)) + 2 - _OFF_ROUTE_POSITION
     if (slot_count * stride << NUMBER_BITS + ATTEMPT_BITS + 1).bit_length() > 63:
         # Ranks cannot overflow, but take a sort of their own.
         attempt_ids = np.unique(attempt_ids, return_inverse=True)[1]

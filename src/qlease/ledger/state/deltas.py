@@ -23,6 +23,7 @@ from qlease.ledger.tables import (
     END_TIMES_ROW,
     HOP_ROW,
     PAIR_ROW,
+    PURIFICATION_ROW,
     REMOTE_ROW,
     RESULT_ROW,
     SWAP_TIMES_ROW,
@@ -38,6 +39,7 @@ _HISTORY_ROW_SIZES: Final = {
     "declared_times": DECLARED_TIMES_ROW.size,
     "end_times": END_TIMES_ROW.size,
     "swap_times": SWAP_TIMES_ROW.size,
+    "purifications": PURIFICATION_ROW.size,
     "pairs": PAIR_ROW.size,
 }
 _EMPTY_TABLES: Final[dict[str, Any]] = dict.fromkeys(_HISTORY_ROW_SIZES, b"")

@@ -23,6 +23,7 @@ from qlease.ledger.tables import (
     END_TIMES_ROW,
     HOP_ROW,
     PAIR_ROW,
+    PURIFICATION_ROW,
     REMOTE_ROW,
     RESULT_ROW,
     SWAP_TIMES_ROW,
@@ -62,8 +63,8 @@ class History:
 
     def compute_log_fidelity(self) -> float:
         """Return the logarithm of the product of all remote operations' fidelities."""
-        remotes, hops = read_columns(self._tail.remotes, REMOTE_ROW), read_columns(self._tail.hops, HOP_ROW)
-        return self._add_log_fidelities(remotes, hops)
+        hops = self._read_hops(len(self._tail.hops) // HOP_ROW.size, False)
+        return self._add_log_fidelities(read_columns(self._tail.remotes, REMOTE_ROW), hops)
 
     def add_results(self, results: bytes, remotes: bytes, hops: bytes, pairs: bytes) -> None:
         """Append results, and the pairs that they consume."""
@@ -76,6 +77,12 @@ class History:
             tail.pairs += pairs
             record.remote_count += len(remotes) // REMOTE_ROW.size
             self._count_final_pairs(_CONSUMED, len(pairs) // PAIR_ROW.size)
+
+    def add_purifications(self, purifications: bytes, sacrificed_pairs: bytes) -> None:
+        """Append the rounds of the hops of the last `add_results`, and the other pairs that those consume."""
+        self._tail.purifications += purifications
+        self._tail.pairs += sacrificed_pairs
+        self._count_final_pairs(_CONSUMED, len(sacrificed_pairs) // PAIR_ROW.size)
 
     def add_final_pair(self, pair: HeraldReport, epoch: int, outcome: int, time_us: int) -> None:
         self._tail.pairs += _pack_pair(pair, epoch, outcome, time_us)
@@ -143,6 +150,7 @@ class History:
             remote_count = tables.remotes.shape[1]
             del tail.results[: RESULT_ROW.itemsize * count], tail.declared_times[: DECLARED_TIMES_ROW.size * count]
             del tail.remotes[: REMOTE_ROW.size * remote_count], tail.hops[: HOP_ROW.size * tables.hops.shape[1]]
+            del tail.purifications[: PURIFICATION_ROW.size * tables.hops.shape[1]]
             del tail.end_times[: END_TIMES_ROW.size * remote_count]
             del tail.swap_times[: SWAP_TIMES_ROW.size * remote_count]
 
@@ -179,8 +187,13 @@ class History:
             results[9] = view_int32(source_operations)[operations]
         is_remote = mark_remote_results(results, self._program.parts)
         remotes = _read_outer_rows(tail.remotes, REMOTE_ROW, int(np.count_nonzero(is_remote)), first > 0)
-        hops = _read_outer_rows(tail.hops, HOP_ROW, int(remotes[0].sum()), first > 0)
-        return ResultTables(results, remotes, hops, is_remote)
+        return ResultTables(results, remotes, self._read_hops(int(remotes[0].sum()), first > 0), is_remote)
+
+    def _read_hops(self, count: int, is_suffix: bool) -> Table:
+        hops = _read_outer_rows(self._tail.hops, HOP_ROW, count, is_suffix)
+        if self._tail.purifications:
+            return np.vstack((hops, _read_outer_rows(self._tail.purifications, PURIFICATION_ROW, count, is_suffix)))
+        return hops
 
     def _build_result_page(self, start: int, tables: ResultTables, first_remote: int) -> ResultPage:
         """`first_remote` is the index of the first of `tables.remotes` in the tail."""
@@ -262,7 +275,10 @@ class History:
         self._record.outcome_counts[Outcome.LEASE_REVOKED] += len(rows) // PAIR_ROW.size
 
     def _count_final_pairs(self, outcome: int, count: int) -> None:
-        self._record.outcome_counts[outcome] += count
+        counts = self._record.outcome_counts
+        if outcome >= len(counts):
+            counts += [0] * (outcome + 1 - len(counts))
+        counts[outcome] += count
         if self._tail.unconfirmed_count is not None:
             self._tail.unconfirmed_count += count
 

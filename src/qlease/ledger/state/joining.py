@@ -17,6 +17,7 @@ from qlease.ledger.state.records import JoinRecord
 from qlease.ledger.tables import (
     HOP_ROW,
     PAIR_ROW,
+    PURIFICATION_ROW,
     REMOTE_ROW,
     RESULT_ROW,
     Rows,
@@ -55,6 +56,8 @@ class ReportJoiner:
         self.runs[run] = self.live_runs[run] = program
         self._frontier.add_run(run, program.progress)
         self.attempts.add_run(run, self._layouts.get_view(program.record.testbed_version).testbed)
+        if program.compiled.demand.options.may_purify:
+            self.attempts.purifying_runs.add(run)
 
     def remove_run(self, run: int) -> None:
         del self.live_runs[run]
@@ -186,6 +189,12 @@ class ReportJoiner:
                     consumed.hops[HOP_ROW.size * pairs[0] : HOP_ROW.size * pairs[1]],
                     consumed.pairs[PAIR_ROW.size * pairs[0] : PAIR_ROW.size * pairs[1]],
                 )
+                if consumed.purifications and program.compiled.demand.options.may_purify:
+                    first, stop = PAIR_ROW.size * consumed.sacrificed_hops.searchsorted(pairs)
+                    program.history.add_purifications(
+                        consumed.purifications[PURIFICATION_ROW.size * pairs[0] : PURIFICATION_ROW.size * pairs[1]],
+                        consumed.sacrificed_pairs[first:stop],
+                    )
                 if has_declared_times and (declared_times := commits.declared_times[start:end]).any():
                     program.record.history.declared_times += declared_times.tobytes()
                     if (end_times := commits.end_times[start:end][is_remote[start:end]]).any():

@@ -87,6 +87,8 @@ class HistoryRecord(msgspec.Struct):
     # Likewise, an `END_TIMES_ROW` and, from format 6 on, a `SWAP_TIMES_ROW` for each of `remotes`.
     end_times: bytearray = bytearray()
     swap_times: bytearray = bytearray()
+    # A `PURIFICATION_ROW` for each of `hops`, or none if the program cannot purify.
+    purifications: bytearray = bytearray()
 
 
 class ProgressRecord(msgspec.Struct):
@@ -150,7 +152,8 @@ class LiveProgramRecord(msgspec.Struct):
     remote_count: int = 0
     reservation_count: int = 0
     # Final pairs by `Outcome`.
-    outcome_counts: list[int] = msgspec.field(default_factory=lambda: [0] * len(Outcome))
+    # A later outcome is appended when it occurs, so that a replayed log gives the state of an old snapshot.
+    outcome_counts: list[int] = msgspec.field(default_factory=lambda: [0] * (Outcome.LEASE_REVOKED + 1))
     weight: float = 1.0
     # As in `CommitCounts`.
     reduction: tuple[int, str] | None = None

@@ -10,6 +10,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qlease.ledger.stored.condition_bits import ConditionBits, count_condition_bits, unpack_condition_bits
+from qlease.ledger.stored.purified_hops import (
+    compute_route_states,
+    count_route_inputs,
+    has_rounds,
+    list_input_storages_ns,
+    list_route_pairs,
+    sum_input_storages_ns,
+)
 from qlease.ledger.stored.result_tables import (
     RESULT_FORMAT_VERSION,
     ResultTables,
@@ -23,13 +31,13 @@ from qlease.ledger.tables import (
     Mask,
     Table,
     compute_by_products,
-    expand_ranges,
     pack_empty_table,
     unpack_columns,
 )
 from qlease.model.circuit import GATE_NAMES
 from qlease.model.fidelity import compute_stored_fidelity, convert_to_werner
 from qlease.model.program import CompiledProgram
+from qlease.model.purification import compute_error_probabilities, compute_state_fidelity
 from qlease.model.results import OperationResult, PairRecord, SamplingJob
 from qlease.protocol.reports import ATTEMPT_BITS, Outcome, format_pair_id
 
@@ -99,7 +107,7 @@ NUMERIC_COLUMNS: dict[str, Callable[[ResultPage, Table], NDArray[Any]]] = {
 }
 REMOTE_NUMERIC_COLUMNS: dict[str, Callable[[ResultPage, Table, Table], NDArray[np.float64]]] = {
     "pair_age_ms": lambda _, remotes, __: remotes[2] / 1e3,
-    "storage_ms": lambda _, remotes, __: remotes[3] / 1e6,
+    "storage_ms": lambda _, remotes, hops: (remotes[3] + sum_input_storages_ns(remotes, hops)) / 1e6,
     "fidelity": lambda page, remotes, hops: compute_fidelities(remotes, hops, page.links, page.coherence_ns),
     "ready_at": lambda _, remotes, __: remotes[5] / 1e6,
     "measured_at": lambda _, remotes, __: remotes[6] / 1e6,
@@ -139,16 +147,41 @@ class ResultSummary(NamedTuple):
     corrections: Table
     residuals: Table
     fidelities: NDArray[np.float64]
+    pair_errors: NDArray[np.float64]
     end_waits_ns: Table
     swap_waits_ns: Table
 
 
 def compute_fidelities(remotes: Table, hops: Table, links: Links, coherence_ns: int) -> NDArray[np.float64]:
     """Return the fidelity of the pair that each remote operation consumed."""
+    werner_parameters = _list_werner_parameters(hops, links)
+    if has_rounds(hops):
+        return np.asarray(compute_state_fidelity(compute_route_states(remotes, hops, werner_parameters, coherence_ns)))
+    werner_parameters = np.multiply.reduceat(werner_parameters, _find_hop_starts(remotes))
+    return np.asarray(compute_stored_fidelity(werner_parameters, remotes[3], coherence_ns))
+
+
+def compute_pair_errors(page: ResultPage, remotes: Table, hops: Table) -> NDArray[np.float64]:
+    """Return the three `pair_errors` of each remote operation, or none if the program cannot purify."""
+    if not has_rounds(hops):
+        return np.zeros((0, 3))
+    states = compute_route_states(remotes, hops, _list_werner_parameters(hops, page.links), page.coherence_ns)
+    return np.stack(compute_error_probabilities(states), axis=1).clip(min=0)
+
+
+def list_purification_values(page: ResultPage, remotes: Table, hops: Table) -> dict[str, tuple[NDArray[Any], Table]]:
+    """Return, by field of purified results, all its values and their number in each remote operation."""
+    input_counts = count_route_inputs(remotes, hops)
+    return {
+        "purification_storage_ms": (list_input_storages_ns(hops) / 1e6, input_counts),
+        "pair_errors": (compute_pair_errors(page, remotes, hops)[input_counts > 0].ravel(), 3 * (input_counts > 0)),
+    }
+
+
+def _list_werner_parameters(hops: Table, links: Links) -> NDArray[np.float64]:
     initial_fidelities = np.zeros(max(links, default=0) + 1)
     initial_fidelities[list(links)] = [fidelity for _, _, fidelity in links.values()]
-    werner_parameters = np.multiply.reduceat(convert_to_werner(initial_fidelities)[hops[0]], _find_hop_starts(remotes))
-    return np.asarray(compute_stored_fidelity(werner_parameters, remotes[3], coherence_ns))
+    return np.asarray(convert_to_werner(initial_fidelities)[hops[0]])
 
 
 def summarize_results(page: ResultPage) -> ResultSummary:
@@ -171,6 +204,7 @@ def summarize_results(page: ResultPage) -> ResultSummary:
         remotes[4],
         compute_by_products(remotes[0], hops[2]) ^ remotes[4],
         compute_fidelities(remotes, hops, page.links, page.coherence_ns),
+        compute_pair_errors(page, remotes, hops),
         np.maximum(end_times_ns - start_times_ns, 0).T,
         swap_times_ns - start_times_ns,
     )
@@ -197,6 +231,7 @@ def build_sampling_job(
         operation_numbers=summary.remote_numbers[remote_order].astype(np.int32).tobytes(),
         residuals=summary.residuals[remote_order].astype(np.uint8).tobytes(),
         fidelities=summary.fidelities[remote_order].tobytes(),
+        pair_errors=summary.pair_errors[remote_order].tobytes() if len(summary.pair_errors) else b"",
         has_frame=has_frame,
         corrections=summary.corrections[remote_order].astype(np.uint8).tobytes(),
         frame_numbers=frame_numbers.astype(np.int32).tobytes(),
@@ -229,12 +264,21 @@ def _build_results(
         *[repeat(None)] * _REMOTE_FIELD_COUNT,
         *_list_last_columns(page, results[:, ~is_remote]),
     )
-    remote_results = map(
+    remote_results: Iterator[OperationResult] = map(
         OperationResult,
         *_list_common_columns(page, results, is_remote),
         *_list_remote_columns(page, results[:, is_remote], remotes, hops),
         *_list_last_columns(page, results[:, is_remote]),
     )
+    if has_rounds(hops):
+        columns = {
+            name: _split_values(tuple(values.tolist()), lengths)
+            for name, (values, lengths) in list_purification_values(page, remotes, hops).items()
+        }
+        remote_results = (
+            msgspec.structs.replace(result, **{name: column[index] or None for name, column in columns.items()})
+            for index, result in enumerate(remote_results)
+        )
     return map(next, map((local_results, remote_results).__getitem__, is_remote.tolist()))
 
 
@@ -348,13 +392,13 @@ def _list_last_columns(page: ResultPage, results: Table) -> list[Iterable[Any]]:
 
 def _list_remote_columns(page: ResultPage, results: Table, remotes: Table, hops: Table) -> list[Iterable[Any]]:
     """Return the fields from `pairs` to `measured_at`, given the remote rows of the page's `results`."""
-    hop_counts, hop_indices = remotes[0], compute_hop_indices(remotes)
+    hop_counts, (pair_counts, hop_indices, sequences) = remotes[0], list_route_pairs(remotes, hops)
     format_id = partial(format_pair_id, page.program_id, page.epoch, page.operation_count)
-    keys = (results[0] << ATTEMPT_BITS | remotes[1]).repeat(hop_counts)
-    pair_ids = tuple(map(format_id, keys.tolist(), hop_indices.tolist(), hops[1].tolist()))
+    keys = (results[0] << ATTEMPT_BITS | remotes[1]).repeat(pair_counts)
+    pair_ids = tuple(map(format_id, keys.tolist(), hop_indices.tolist(), sequences.tolist()))
     numeric = {name: compute(page, remotes, hops).tolist() for name, compute in REMOTE_NUMERIC_COLUMNS.items()}
     return [
-        _split_values(pair_ids, hop_counts),
+        _split_values(pair_ids, pair_counts),
         _split_values(tuple(compute_routes(page, results[3], remotes, hops).tolist()), hop_counts + 1),
         *(numeric[name] for name in ("pair_age_ms", "storage_ms", "fidelity")),
         _split_values(tuple(split_bit_pairs(hops[2]).tolist()), 2 * hop_counts),
@@ -365,11 +409,6 @@ def _list_remote_columns(page: ResultPage, results: Table, remotes: Table, hops:
 
 def _split_values(values: tuple[Any, ...], lengths: Table) -> list[tuple[Any, ...]]:
     return [values[start:end] for start, end in pairwise([0, *lengths.cumsum().tolist()])]
-
-
-def compute_hop_indices(remotes: Table) -> Table:
-    """Return the index of each hop in its route."""
-    return expand_ranges(np.zeros_like(remotes[0]), remotes[0])
 
 
 def compute_routes(page: ResultPage, first_qubits: Table, remotes: Table, hops: Table) -> Table:

@@ -13,6 +13,8 @@ RESULT_FORMAT_VERSION: Final = 4
 class ResultTables(NamedTuple):
     """Each table has an array row for each column. `remotes` and `hops` are as `tables` describes them.
 
+    The `hops` of a program that may purify have further columns; see `purified_hops`.
+
     The columns of `results` are number, finish time, gate, first and second qubit, classical bit, condition, the
     nanoseconds from the executed time to the finish time, frame, and in a rewritten circuit the source operation.
     """
@@ -53,7 +55,7 @@ def pack_result_tables(tables: ResultTables) -> tuple[bytes, bytes, bytes]:
     remotes[4] ^= compute_by_products(remotes[0], hops[2])
     remotes[5] = remotes[6] - remotes[5]
     remotes[6] -= executed_us[is_remote]
-    return pack_columns(results, (2, 3, 4, 8)), pack_columns(remotes, range(7)), pack_columns(hops, range(3))
+    return pack_columns(results, (2, 3, 4, 8)), pack_columns(remotes, range(7)), pack_columns(hops, range(len(hops)))
 
 
 def unpack_result_tables(packed: tuple[bytes, bytes, bytes], qubit_processors: list[int], version: int) -> ResultTables:

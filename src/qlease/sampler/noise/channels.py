@@ -43,7 +43,8 @@ class Channels:
 
     A single column of probabilities holds for every execution. With `table = tables[site]`, outcome k has the share
     `weights[table, k]`, and causes error `targets[site, j]` for each j that `outcomes[table, k]` marks. A target of -1
-    has no effect.
+    has no effect. If the shares differ by execution, they are `execution_weights[site, execution, k]`, and `weights`
+    has their means.
     """
 
     targets: Integers
@@ -51,6 +52,7 @@ class Channels:
     outcomes: Flags
     weights: Floats
     tables: Integers
+    execution_weights: Floats | None = None
 
     def compute_target_rates(self) -> Floats:
         """Return the mean probability of each of `targets`."""
@@ -69,7 +71,11 @@ class Channels:
             hits = np.flatnonzero(draws < 1)
             sites, shots = sites[hits], shots[hits]
             tables = self.tables[sites]
-            outcomes = np.searchsorted(self._cumulative_weights, tables + draws[hits], side="right")
+            if self.execution_weights is None:
+                outcomes = np.searchsorted(self._cumulative_weights, tables + draws[hits], side="right")
+            else:
+                limits = self.execution_weights[sites, executions[shots]].cumsum(axis=1)
+                outcomes = tables * outcome_count + (limits <= draws[hits, None]).sum(axis=1)
             outcomes = np.minimum(outcomes, (tables + 1) * outcome_count - 1)
             marks = np.flatnonzero(self.outcomes.reshape(-1, target_count).take(outcomes, axis=0))
             hits = marks // target_count

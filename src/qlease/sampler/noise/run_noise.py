@@ -88,10 +88,12 @@ def _list_declared_flips(circuit: Circuit) -> Floats:
 
 
 def _build_pair_channels(job: SamplingJob, locator: ErrorLocator) -> Iterator[Channels]:
-    """Yield the residuals of each end, and the Werner channel: each of its three errors has probability (1 - F) / 3."""
+    """Yield the residuals of each end, and the pairs' channel. A Werner pair's three errors are equally likely."""
     numbers, residuals = view_int32(job.operation_numbers), np.frombuffer(job.residuals, dtype=np.uint8)
     sources = [((residuals >> end & 1).astype(np.float64), [end]) for end in (0, 1)] if residuals.any() else []
-    if not job.ideal:
+    if job.pair_errors and not job.ideal:
+        yield _build_bell_diagonal_channels(job, locator)
+    elif not job.ideal:
         sources.append((1 - np.frombuffer(job.fidelities, dtype=np.float64), [0, 1]))
     for values, ends in sources:
         if len(records := np.flatnonzero(values > 0)):
@@ -100,6 +102,19 @@ def _build_pair_channels(job: SamplingJob, locator: ErrorLocator) -> Iterator[Ch
             probabilities = np.zeros((len(operations), job.executions))
             probabilities[sites, executions] = values[records]
             yield build_uniform_channels(locator.locate_corrections(operations).take(ends, axis=1), probabilities)
+
+
+def _build_bell_diagonal_channels(job: SamplingJob, locator: ErrorLocator) -> Channels:
+    executions, operations = np.divmod(view_int32(job.operation_numbers), job.circuit.operation_count)
+    operations, sites = np.unique(operations, return_inverse=True)
+    errors = np.zeros((len(operations), job.executions, 3))
+    errors[sites, executions] = np.frombuffer(job.pair_errors).reshape(-1, 3)
+    mean_weights, weights = (
+        values / np.maximum(values.sum(axis=-1, keepdims=True), 1e-300) for values in (errors.sum(axis=1), errors)
+    )
+    outcomes = np.tile([[True, False], [False, True], [True, True]], (len(operations), 1, 1))
+    targets, tables = locator.locate_corrections(operations), np.arange(len(operations))
+    return Channels(targets, errors.sum(axis=2), outcomes, mean_weights, tables, weights)
 
 
 def _build_declared_channels(noise: Noise, locator: ErrorLocator) -> Iterator[Channels]:

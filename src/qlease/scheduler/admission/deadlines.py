@@ -279,7 +279,7 @@ class DeadlineChecker:
         """A deadline's bookings, and a backlog of its one-hop requests, get at least every other pair of a link."""
         load = self._table.running_load
         max_utilization = np.full_like(load.utilization, np.inf)
-        is_served = (footprint.work_s >= _MIN_BACKLOG * footprint.chain_s) | (footprint.mean_hop_count > 1)
+        is_served = (footprint.work_s >= _MIN_BACKLOG * footprint.chain_s) | footprint.makes_bookings
         max_utilization[footprint.resources[is_served]] = 1
         max_utilization += self._guard.get_schedule().utilization
         load = copy.copy(load)

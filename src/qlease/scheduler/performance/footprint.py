@@ -56,7 +56,7 @@ class Footprint:
     @property
     def is_ordered_by_deadline(self) -> bool:
         """Whether a link serves its requests and others by deadline. Bookings and the backbone's periods go first."""
-        return self.mean_hop_count <= 1 and not self.spans_regions
+        return not (self.makes_bookings or self.spans_regions)
 
     @property
     def utilization(self) -> FloatArray:
@@ -72,6 +72,10 @@ class Footprint:
                 backlogs_s[resource] += share * work_s * factor
         factors: FloatArray = np.array([backlogs_s[resource] for resource in self.resources.tolist()]) / self.work_s
         return factors * (_ROUTE_IMBALANCE_FACTOR if self.has_alternative_routes else 1)
+
+    @functools.cached_property
+    def makes_bookings(self) -> bool:
+        return any(profile.is_booked for _, profile, _ in self.route_shares)
 
     @property
     def queue_share(self) -> float:
@@ -94,7 +98,7 @@ class FootprintBuilder:
         self._demand = demand
         self._processors = processors
         self._model = network.model if demand.deadline_s is None else network.model.guaranteed
-        self._swapping = network.model.choose_swapping(demand.options)
+        self._swapping = network.model.choose_swapping(demand.options, demand.pair_noise)
         self._passed_processors = set(processors)
         self._works_s: defaultdict[int, float] = defaultdict(float)
         # By route, the time of one operation and the number of those.
@@ -122,7 +126,7 @@ class FootprintBuilder:
             self._correction_times_s.append((profile.correction_s, share))
             self._max_latency_s = max(self._max_latency_s, profile.pair_s + profile.correction_s)
             self._hop_count += share * len(profile.links)
-            self._pair_count += share * len(profile.links) * profile.attempt_count
+            self._pair_count += share * len(profile.links) * profile.attempt_count * 2**profile.round_count
 
     def build_footprint(self) -> Footprint:
         network, demand, works_s = self._network, self._demand, self._works_s

@@ -6,8 +6,9 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from qlease.model.program import RunOptions
+from qlease.model.purification import count_required_slots
 from qlease.model.settings import Settings
-from qlease.model.slots import build_backbone_testbed, compute_booking_limit, compute_slot_share
+from qlease.model.slots import build_backbone_testbed, compute_booking_limit, compute_slot_share, count_backbone_slots
 from qlease.model.swapping import Swapping, choose_generation_step, choose_swapping
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND, SECOND
@@ -21,6 +22,7 @@ from qlease.scheduler.performance.attempts import (
     model_sequential_generation,
 )
 from qlease.scheduler.performance.link_rate import compute_link_factor
+from qlease.scheduler.performance.quality import describe_quality_defect, sample_generation
 from qlease.scheduler.performance.round_trips import RoundTrips
 
 Route = tuple[int, ...]
@@ -41,7 +43,7 @@ class RouteProfile(NamedTuple):
 
     The operation takes `work_s` of each link, and then of all slots of each processor. Where it holds a booking for
     long, that is its share of the bookings. A backlog of such operations takes `backlog_factors` times as long, because
-    each needs credits, and room on the whole route at once.
+    each needs credits, and room on the whole route at once. Each link purifies for `round_count` rounds.
     """
 
     links: tuple[int, ...]
@@ -53,6 +55,11 @@ class RouteProfile(NamedTuple):
     work_s: tuple[float, ...]
     backlog_factors: tuple[float, ...]
     is_usable: bool
+    round_count: int
+
+    @property
+    def is_booked(self) -> bool:
+        return len(self.links) > 1 or self.round_count > 0
 
 
 class _Attempt(NamedTuple):
@@ -62,6 +69,7 @@ class _Attempt(NamedTuple):
     generation: Generation
     trip_ns: float
     tail_ns: float
+    round_count: int
 
 
 class RouteModel:
@@ -93,7 +101,7 @@ class RouteModel:
         self.default_swapping = self.choose_swapping(RunOptions())
         self._get_booking_limit = functools.cache(functools.partial(compute_booking_limit, testbed))
         self._get_link_factor = functools.cache(functools.partial(compute_link_factor, testbed, settings))
-        self._get_profile = functools.lru_cache(_CACHED_ROUTE_COUNT)(self._compute_profile)
+        self._get_profile = functools.lru_cache(_CACHED_ROUTE_COUNT)(self._choose_profile)
 
     @functools.cached_property
     def guaranteed(self) -> "RouteModel":
@@ -101,19 +109,34 @@ class RouteModel:
         return self if self.region_count == 1 else RouteModel(build_backbone_testbed(self.testbed), self.settings)
 
     def get_profile(self, route: Route, swapping: Swapping | None = None) -> RouteProfile:
-        return self._get_profile(route, swapping if swapping and len(route) > 2 else self.default_swapping)
+        is_default = swapping is None or (len(route) == 2 and swapping.quality is None)
+        return self._get_profile(route, self.default_swapping if is_default else swapping)
+
+    def count_purifying_slots(self, processor: int) -> int:
+        """Return the slots on which purification can rely. With regions, two controllers may divide them."""
+        slot_count = self.testbed.processors[processor].communication_qubits
+        return count_backbone_slots(slot_count) if self.region_count > 1 else slot_count
 
     def describe_defect(self, route: Route, swapping: Swapping | None = None) -> str:
         """Return why `route` is not usable, with the numbers."""
         testbed, profile = self.testbed, self.get_profile(route, swapping)
         minimum = f"(minimum {MIN_SUCCESS_PROBABILITY})"
+        name = f"the {len(route) - 1}-hop route from processor {route[0]} to processor {route[-1]}"
+        if swapping and swapping.quality:
+            if not self.get_profile(route, plain := swapping._replace(quality=None)).is_usable:
+                return self.describe_defect(route, plain)
+            shortages = {
+                count: self._describe_shortage(route, swapping, count) for count in swapping.quality.round_counts
+            }
+            ordered = route[:: self._choose_step(route, swapping) or 1]
+            defect = describe_quality_defect(testbed, ordered, swapping, shortages, MIN_SUCCESS_PROBABILITY)
+            return f"on {name}, {defect}"
         if profile.window_probability >= MIN_SUCCESS_PROBABILITY:
             return (
                 f"an attempt on the route from processor {route[0]} to processor {route[-1]} heralds in time and "
                 f"survives its swaps with probability {1 / profile.attempt_count:.2g} {minimum}"
             )
         timing = compute_route_timing(testbed, route)
-        name = f"the {len(route) - 1}-hop route from processor {route[0]} to processor {route[-1]}"
         chance = f"succeed with probability {profile.window_probability:.2g} {minimum}"
         if swapping and self.get_profile(route, swapping._replace(cutoff_ns=testbed.lifetime_ns)).is_usable:
             cutoff_ms = swapping.cutoff_ns / MILLISECOND / testbed.spec.time_scale
@@ -135,11 +158,37 @@ class RouteModel:
             f"{budget}; that leaves {profile.window_ns / MILLISECOND:.3g} ms of {lifetime}, in which all hops {chance}"
         )
 
-    def _compute_profile(self, route: Route, swapping: Swapping) -> RouteProfile:
+    def _describe_shortage(self, route: Route, swapping: Swapping, round_count: int) -> str | None:
+        """Return why the devices of `route` cannot run `round_count` rounds for a program with a `PairQuality`."""
+        if swapping.quality and not swapping.quality.noise.has_link(max(self.testbed.list_route_links(route))):
+            return "a link is newer than the program's version of the testbed"
+        for position, processor in enumerate(route if round_count else ()):
+            required_count = count_required_slots(round_count, 0 < position < len(route) - 1)
+            if (slot_count := self.count_purifying_slots(processor)) < required_count:
+                return f"processor {processor} needs {required_count} communication qubits, and can use {slot_count}"
+        return None
+
+    def _choose_profile(self, route: Route, swapping: Swapping) -> RouteProfile:
+        """Of a program's numbers of rounds, take the one with the least work on the links. Each round doubles that."""
+        if swapping.quality is None:
+            return self._compute_profile(route, swapping, 0)
+        profiles = [self._get_profile(route, swapping._replace(quality=None))._replace(is_usable=False)]
+        for round_count in swapping.quality.round_counts:
+            if self._describe_shortage(route, swapping, round_count):
+                break
+            profiles.append(profile := self._compute_profile(route, swapping, round_count))
+            if profile.window_probability > 0.5:
+                break
+        return min(profiles, key=lambda item: (not item.is_usable, sum(item.work_s[: len(item.links)])))
+
+    def _choose_step(self, route: Route, swapping: Swapping) -> int:
+        return choose_generation_step(self.testbed, route) if swapping.is_sequential and len(route) > 2 else 1
+
+    def _compute_profile(self, route: Route, swapping: Swapping, round_count: int) -> RouteProfile:
         testbed = self.testbed
         links, timing = tuple(testbed.list_route_links(route)), compute_route_timing(testbed, route)
-        step = choose_generation_step(testbed, route) if swapping.is_sequential and len(links) > 1 else 1
-        attempt = self._model_attempt(route[:: step or 1], timing, swapping)
+        step = self._choose_step(route, swapping)
+        attempt = self._model_attempt(route[:: step or 1], timing, swapping, round_count)
         generation = attempt.generation
         swap_probability = math.prod(testbed.processors[index].swap_success_probability for index in route[1:-1])
         success_probability = generation.probability * swap_probability
@@ -159,7 +208,7 @@ class RouteModel:
         if self.settings.correction_mode == "frame":
             # A frame needs the bits of both ends, so either end waits for the bit of the slower one.
             correction_ns += abs(first.one_way_delay_ns - last.one_way_delay_ns) // 2
-        interval_ns = self._compute_interval_ns(route, links, attempt) if len(links) > 1 else 0.0
+        interval_ns = self._compute_interval_ns(route, links, attempt) if len(links) > 1 or round_count else 0.0
         route_factor = max(interval_ns / max(*link_work_ns, *processor_work_ns), 1.0)
         link_factors = [
             max(route_factor, self._get_link_factor(link) * busy_ns / work_ns)
@@ -175,13 +224,14 @@ class RouteModel:
             tuple(attempt_count * time_ns / SECOND for time_ns in (*link_work_ns, *processor_work_ns)),
             (*link_factors, *[route_factor] * len(route)),
             success_probability >= MIN_SUCCESS_PROBABILITY,
+            round_count,
         )
 
     def _get_measurement_ns(self, route: Route) -> int:
         specs = (self.testbed.processors[index] for index in route)
         return max(spec.gate_duration_ns + spec.measurement_duration_ns for spec in specs)
 
-    def _model_attempt(self, route: Route, timing: RouteTiming, swapping: Swapping) -> _Attempt:
+    def _model_attempt(self, route: Route, timing: RouteTiming, swapping: Swapping, round_count: int) -> _Attempt:
         testbed, settings, propagation_ns = self.testbed, self.settings, timing.propagation_ns
         specs = [testbed.links[link] for link in testbed.list_route_links(route)]
         windows_ns, trips_ns = list(timing.hop_windows_ns), [0]
@@ -190,23 +240,28 @@ class RouteModel:
             trips_ns = list_pool_trips_ns(testbed, route, timing, self.margin_ns)
             budget_ns = min(ns + spec.delay_ns for ns, spec in zip(windows_ns, specs, strict=True))
             windows_ns = [budget_ns - trip_ns for trip_ns in trips_ns]
-        if swapping.is_sequential and len(specs) > 1:
+        if swapping.quality is not None:
+            generation = sample_generation(testbed, route, swapping, round_count).generation
+        elif swapping.is_sequential and len(specs) > 1:
             generation = model_sequential_generation(testbed, route, swapping)
         else:
             generation = model_parallel_generation(specs, windows_ns, swapping.cutoff_ns)
         if len(specs) == 1:
-            return _Attempt(0, generation, max(trips_ns), self._get_measurement_ns(route))
+            setup_ns = 2 * propagation_ns if round_count else 0
+            return _Attempt(setup_ns, generation, max(trips_ns), self._get_measurement_ns(route), round_count)
         # The route's state travels to its middle and the orders return, or a claim crosses it between two such passes.
         setup_ns = 2 * min(max(offset_ns, propagation_ns - offset_ns) for offset_ns in timing.offsets_ns)
         if settings.policy == "reserve-ahead" and settings.claim_protocol in ("try-release", "wound-wait"):
             setup_ns = 3 * propagation_ns
         # News of the last swap, or of an abort, crosses the route.
-        return _Attempt(setup_ns, generation, max(trips_ns), propagation_ns + 2 * self._get_measurement_ns(route))
+        tail_ns = propagation_ns + 2 * self._get_measurement_ns(route)
+        return _Attempt(setup_ns, generation, max(trips_ns), tail_ns, round_count)
 
     def _list_work_ns(self, route: Route, attempt: _Attempt) -> tuple[list[float], list[float]]:
         """Return the work of one attempt, by link and by processor."""
-        testbed, (setup_ns, generation, trip_ns, tail_ns) = self.testbed, attempt
-        links, is_booked = testbed.list_route_links(route), len(route) > 2 and self.settings.policy != "greedy"
+        testbed, (setup_ns, generation, trip_ns, tail_ns, round_count) = self.testbed, attempt
+        links = testbed.list_route_links(route)
+        is_booked = (len(route) > 2 or round_count > 0) and self.settings.policy != "greedy"
         specs = [testbed.links[link] for link in links]
         # A link has its slots from its order.
         orders_ns = [
@@ -219,19 +274,29 @@ class RouteModel:
         for position, release_ns in enumerate([end_ns + tail_ns, *swaps_ns, end_ns + tail_ns]):
             slot_count = testbed.processors[route[position]].communication_qubits
             slots_ns = sum(release_ns - order_ns for order_ns in orders_ns[max(position - 1, 0) : position + 1])
-            claim_ns = is_booked * (setup_ns + release_ns) / max(slot_count - 1, 1)
+            claim_ns = is_booked * (setup_ns + release_ns) / self._count_processor_bookings(route, position, attempt)
             processor_work_ns.append(max(slots_ns / slot_count, claim_ns))
         if not is_booked:
             return list(generation.busy_ns), processor_work_ns
         link_work_ns = [
-            max(self.settings.booked_work_factor * time_ns, (setup_ns + herald_ns) / self._get_booking_limit(link))
+            max(
+                self.settings.booked_work_factor * time_ns,
+                (setup_ns + herald_ns) / self._count_link_bookings(route, link, attempt),
+            )
             for link, time_ns, herald_ns in zip(links, generation.busy_ns, generation.heralds_ns, strict=True)
         ]
         return link_work_ns, processor_work_ns
 
+    def _count_processor_bookings(self, route: Route, position: int, attempt: _Attempt) -> int:
+        claimed_count = max(attempt.round_count * (2 if 0 < position < len(route) - 1 else 1), 1)
+        return max((self.testbed.processors[route[position]].communication_qubits - 1) // claimed_count, 1)
+
+    def _count_link_bookings(self, route: Route, link: int, attempt: _Attempt) -> int:
+        return math.ceil(self._get_booking_limit(link) / (1 + attempt.round_count * (len(route) > 2)))
+
     def _compute_interval_ns(self, route: Route, links: tuple[int, ...], attempt: _Attempt) -> float:
         """Return the time per attempt with a backlog, under the limits of the links' and the processors' bookings."""
-        testbed, settings, (setup_ns, generation, trip_ns, tail_ns) = self.testbed, self.settings, attempt
+        testbed, settings, (setup_ns, generation, trip_ns, tail_ns, _) = self.testbed, self.settings, attempt
         service_ns = max(generation.busy_ns)
         serial_ns = 0.0
         if settings.policy == "reserve-ahead" and settings.claim_protocol in ("try-release", "wound-wait"):
@@ -240,10 +305,11 @@ class RouteModel:
             setup_ns += (settings.claim_protocol == "try-release") * _BACKOFF_GENERATION_COUNT * service_ns
         messages_ns = 2 * max(testbed.links[link].delay_ns for link in links)
         delay_ns, response_ns = setup_ns + messages_ns, generation.end_ns - messages_ns
-        link_count = min(map(self._get_booking_limit, links))
-        slot_counts = [testbed.processors[index].communication_qubits for index in route]
-        # Reserved halves wait in pairs at a processor that swaps.
-        claim_count = max(min(min(slot_counts) - 1, min(slot_counts[1:-1]) // (2 if trip_ns else 1)), 1)
+        link_count = min(self._count_link_bookings(route, link, attempt) for link in links)
+        claim_count = min(self._count_processor_bookings(route, position, attempt) for position in range(len(route)))
+        if trip_ns:
+            # Reserved halves wait in pairs at a processor that swaps.
+            claim_count = min(claim_count, *(testbed.processors[i].communication_qubits // 2 or 1 for i in route[1:-1]))
         return max(
             serial_ns,
             compute_booking_interval_ns(link_count, delay_ns, response_ns, service_ns),

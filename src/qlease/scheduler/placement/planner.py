@@ -170,7 +170,9 @@ def _build_plan(policy: PlacementPolicy, request: PlacementRequest) -> Steps[Pla
         if hop_count > _HOPS_PER_STEP:
             hop_count = 0
             yield
-    return Plan(Placement(processors, tuple(routes)), builder.build_footprint())
+    get_profile, purified = request.network.model.get_profile, routes if demand.options.may_purify else ()
+    rounds = tuple(tuple(get_profile(route, request.swapping).round_count for route in edge) for edge in purified)
+    return Plan(Placement(processors, tuple(routes), rounds), builder.build_footprint())
 
 
 def _choose_processors(policy: PlacementPolicy, request: PlacementRequest) -> tuple[int, ...]:

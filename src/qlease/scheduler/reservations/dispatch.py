@@ -377,7 +377,7 @@ class Dispatcher:
         """Bookings precede every one-hop request, so a light program with any waits for saturated links too."""
         check, is_interactive = self.capacity.check_running_count, self.is_interactive(program)
         blocker = check(starting_count, ignores_soft_limits=is_interactive)
-        if blocker is None or blocker.resource != "link" or footprint.mean_hop_count > 1:
+        if blocker is None or blocker.resource != "link" or footprint.makes_bookings:
             return blocker
         return check(starting_count, is_light=True) if self._is_light(program) else blocker
 

@@ -316,6 +316,7 @@ class _Auditor:
             list(list_untraced_periods(self._trace_extents, shard, self._layout, self._testbed)),
             self._has_stopped,
             later_testbeds=newest.build_later_testbeds(),
+            swapping=self._layout.settings.swapping,
         )
         tasks = [
             _ProgramTask(

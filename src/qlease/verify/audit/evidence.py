@@ -179,6 +179,7 @@ class ShardContext(NamedTuple):
     With `has_stopped`, the whole cluster was stopped by a command, so that no record of an unlisted herald is left.
     `list_isolations` returns, if the injected faults are known, the periods in which they kept every record of one
     pair's herald from the shard. `testbed` is version 1, and `later_testbeds` begins with version 2.
+    `swapping` is the cluster's setting.
     """
 
     testbed: Testbed
@@ -194,6 +195,7 @@ class ShardContext(NamedTuple):
     has_stopped: bool = False
     list_isolations: Callable[[str], Sequence[Outage] | None] | None = None
     later_testbeds: Sequence[Testbed] = ()
+    swapping: str = "parallel"
 
     def select_testbed(self, program: StoredProgram) -> "ShardContext":
         """Return this context with the `testbed` of the program's version, and of those on which it has resumed."""

@@ -8,6 +8,7 @@ from qlease.model.results import OperationResult, PairRecord
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.audit.evidence import Outage, ShardContext, StoredProgram, Violation
+from qlease.verify.audit.purification_checks import list_hop_pairs
 
 # Lines give times in whole microseconds, as floating-point Unix seconds.
 ROUNDING_S: Final = 2e-6
@@ -20,7 +21,7 @@ def get_finalization_limit_s(testbed: Testbed) -> float:
 
 
 def check_single_use(program: StoredProgram) -> Iterator[Violation]:
-    """Check that results and consumed pairs match one to one, with one pair on each hop."""
+    """Check that results and consumed pairs match one to one, with the same number of pairs on each hop."""
     pairs: dict[str, PairRecord] = {}
     for pair in program.pairs:
         if pair.id in pairs:
@@ -29,6 +30,8 @@ def check_single_use(program: StoredProgram) -> Iterator[Violation]:
     consumers: dict[str, OperationResult] = {}
     for result in program.iterate_remote_results():
         links = [(a, b) if a < b else (b, a) for a, b in itertools.pairwise(result.route or ())]
+        if len(links) != len(result.pairs or ()):
+            links += [link for link, pair_ids in zip(links, list_hop_pairs(result), strict=False) for _ in pair_ids[1:]]
         if len(links) != len(result.pairs or ()):
             message = f"route {result.route} does not match pairs {result.pairs}"
             yield Violation("P1", program.name_operation(result.execution, result.operation), message)

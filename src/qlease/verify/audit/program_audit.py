@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from qlease.devices.trace import LocalTrace
 from qlease.model.testbed import Testbed
-from qlease.verify.audit import pair_checks, result_checks
+from qlease.verify.audit import pair_checks, purification_checks, result_checks
 from qlease.verify.audit.evidence import AuditReport, DeviceEvent, ShardContext, StoredProgram, Violation
 from qlease.verify.audit.trace_checks import TraceChecker
 from qlease.verify.history import ClientRecord, check_history, find_status_regression, list_final_pairs
@@ -70,6 +70,7 @@ def check_lines(program: StoredProgram, testbed: Testbed) -> Iterator[Violation]
     yield from result_checks.check_order(program)
     yield from result_checks.check_operations(program)
     yield from result_checks.check_corrections(program)
+    yield from purification_checks.check_quality(program)
     yield from result_checks.check_status(program)
 
 

@@ -17,8 +17,10 @@ from qlease.model.testbed import Testbed, build_program_testbed
 from qlease.model.time_units import MILLISECOND
 from qlease.sampler.planning.plan import MAX_COUNTS_BYTES, compute_counts_bytes
 from qlease.verify.audit.evidence import StoredProgram, Violation
+from qlease.verify.audit.purification_checks import compute_output_storage_ms, compute_purified_errors
 
 _MISSING = np.iinfo(np.int64).max
+_is_close = functools.partial(math.isclose, rel_tol=1e-9, abs_tol=1e-12)
 
 
 def list_dependencies(circuit: Circuit) -> list[tuple[int, int]]:
@@ -111,7 +113,7 @@ def check_corrections(program: StoredProgram) -> Iterator[Violation]:
         bits = result.measured_bits or ()
         # The bits alternate between the Z basis and the X basis along the route.
         expected = tuple(functools.reduce(operator.xor, bits[start::2], 0) for start in (1, 0))
-        if len(bits) != 2 * len(result.pairs or ()) or result.corrections != expected:
+        if len(bits) != 2 * len(result.route or ()) - 2 or result.corrections != expected:
             message = f"corrections are {result.corrections}, but measured_bits {bits} give {expected}"
             yield Violation("answer", program.name_operation(result.execution, result.operation), message)
 
@@ -122,9 +124,15 @@ def check_fidelities(program: StoredProgram, testbed: Testbed) -> Iterator[Viola
     for result in program.iterate_remote_results():
         links = [testbed.neighbors[first].get(second) for first, second in pairwise(result.route or ())]
         fidelities = [math.nan if link is None else testbed.links[link].initial_fidelity for link in links]
-        expected = compute_pair_fidelity(fidelities, (result.storage_ms or 0.0) * MILLISECOND, testbed.coherence_ns)
-        if not math.isclose(result.fidelity or 0.0, expected, rel_tol=1e-9):
-            message = f"its fidelity is {result.fidelity}, but its testbed version and noise give {expected}"
+        if result.purification_storage_ms:
+            expected = list(compute_purified_errors(result, fidelities, testbed.coherence_ns / MILLISECOND).values())
+        else:
+            storage_ns = (result.storage_ms or 0.0) * MILLISECOND
+            expected = [compute_pair_fidelity(fidelities, storage_ns, testbed.coherence_ns)]
+        actual = [result.fidelity or 0.0, *(result.pair_errors or ())]
+        if len(actual) != len(expected) or not all(map(_is_close, actual, expected)):
+            stored = f"its fidelity is {result.fidelity} with pair_errors {result.pair_errors}"
+            message = f"{stored}, but its testbed version and noise give {expected}"
             yield Violation("P3", program.name_operation(result.execution, result.operation), message)
 
 
@@ -141,7 +149,7 @@ def check_cutoff(program: StoredProgram, testbed: Testbed) -> Iterator[Violation
         # and those of the ends for the news of the last swap.
         limit_ns = len(route) // 2 * 2 * testbed.scale(cutoff_ms * MILLISECOND)
         limit_ns += 4 * propagation_ns + 2 * len(route) * measurement_ns
-        if (result.storage_ms or 0.0) * MILLISECOND > limit_ns:
+        if compute_output_storage_ms(result) * MILLISECOND > limit_ns:
             message = f"its halves were stored for {result.storage_ms} ms, which cutoff_ms = {cutoff_ms:g} excludes"
             yield Violation("P3", program.name_operation(result.execution, result.operation), message)
 

@@ -13,7 +13,9 @@ from qlease.verify.audit.causality import OperationTimes, check_causality
 from qlease.verify.audit.clock_bounds import ClockBounds
 from qlease.verify.audit.declared_time import compute_measurement_ns, get_declared_ns, list_timing_problems
 from qlease.verify.audit.evidence import DeviceEvent, ShardContext, StoredProgram, TraceGap, Violation
+from qlease.verify.audit.generation_checks import list_order_problems, list_round_problems
 from qlease.verify.audit.pair_checks import extend_deadline, find_listing_fault, get_epoch, get_finalization_limit_s
+from qlease.verify.audit.purification_checks import list_hop_pairs
 
 
 class TraceChecker:
@@ -55,11 +57,10 @@ class TraceChecker:
         yield from check_causality(self._program, self._context, times)
 
     def _list_result_halves(self) -> Iterator[tuple[OperationResult, list[tuple[str, int]]]]:
-        """Yield each remote result with the (pair ID, processor) of its halves, in the order of its route."""
+        """Yield each remote result with the (pair ID, processor) of its surviving halves, in the order of its route."""
         for result in self._program.iterate_remote_results():
-            route, pairs = result.route, result.pairs
-            if route and pairs and len(route) == len(pairs) + 1:
-                yield result, [(pair_id, route[hop + side]) for hop, pair_id in enumerate(pairs) for side in (0, 1)]
+            if (route := result.route) and (hops := list_hop_pairs(result)):
+                yield result, [(pairs[0], route[hop + side]) for hop, pairs in enumerate(hops) for side in (0, 1)]
 
     def _build_clock_bounds(self) -> ClockBounds:
         """An offered pair can be measured before its generator computes the herald. Corrections still follow that."""
@@ -214,8 +215,16 @@ class TraceChecker:
         if missing:
             return
         heralds = [self._heralds[pair_id] for pair_id in pair_ids]
-        events = (heralds, [self._measurements[half] for half in halves], [self._corrections[half] for half in ends])
-        for problem in list_timing_problems(self._testbed, result.route or (), *events):
+        uses = ([self._measurements[half] for half in halves], [self._corrections[half] for half in ends])
+        status, testbed = self._program.status, self._testbed
+        problems = list(list_timing_problems(testbed, result.route or (), heralds[: len(halves) // 2], *uses))
+        if result.purification_storage_ms:
+            problems += list_round_problems(testbed, result, self._heralds, list(map(get_declared_ns, uses[0])))
+        # For a program that has resumed on other devices, `testbed` has only lower bounds on the delays.
+        if len(halves) > 2 and status.resumed_testbed_version is None:
+            is_sequential = (status.swapping or self._context.swapping) == "sequential"
+            problems += list_order_problems(testbed, result, self._heralds, is_sequential)
+        for problem in problems:
             yield Violation("timing", self._name_result(result), problem)
         measurements: list[Any] = [self._measurements[half].record for half in halves]
         corrections: list[Any] = [self._corrections[half] for half in ends]

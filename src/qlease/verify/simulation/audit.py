@@ -72,7 +72,9 @@ class SimulatedAuditor:
             context = ShardContext(
                 Testbed((layout.origin or layout).testbed), len(replicas), newest, replicas[newest].now, outages
             )
-            context = context._replace(defers_corrections=layout.settings.correction_mode != "wait")
+            context = context._replace(
+                defers_corrections=layout.settings.correction_mode != "wait", swapping=layout.settings.swapping
+            )
             list_isolations = partial(self._isolations.list_isolations, monitor.samples, list(replicas))
             context = context._replace(
                 list_isolations=list_isolations, later_testbeds=replicas[newest].build_later_testbeds()

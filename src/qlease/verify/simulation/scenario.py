@@ -8,8 +8,9 @@ from typing import Any, Final
 
 import msgspec
 
+from qlease.model.program import Submission
 from qlease.model.settings import Settings
-from qlease.model.testbed import Testbed, TestbedSpec, build_grid_links
+from qlease.model.testbed import ProgramNoise, Testbed, TestbedSpec, build_grid_links
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 from qlease.protocol.assignment import assign_devices
 from qlease.protocol.catalog_api import SetArchivePolicy
@@ -50,6 +51,8 @@ FIRST_MAP_CHANGE_SEED: Final = 100_000_000
 FIRST_DEPLOYMENT_SEED: Final = 200_000_000
 # From this seed on, the testbed has regions, and the ranges above repeat.
 FIRST_REGIONAL_SEED: Final = 1_000_000_000
+# From this seed on, most programs purify or have a minimum pair fidelity, and the ranges above repeat.
+FIRST_PURIFYING_SEED: Final = 2_000_000_000
 MAP_CHANGE_TIMEOUT_NS: Final = 60 * SECOND
 # Small limits make short runs split commands, roll segments, compact the log and transfer snapshots.
 SMALL_LIMITS: Final = Limits(
@@ -73,8 +76,11 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
     """Run the scenario of `seed`. An exception of a node is reported as a violation."""
     random = Random(seed)
     layout = _draw_layout(random)
-    if seed >= FIRST_REGIONAL_SEED:
+    if seed % FIRST_PURIFYING_SEED >= FIRST_REGIONAL_SEED:
         layout = _draw_regions(layout, random)
+    if seed >= FIRST_PURIFYING_SEED:
+        # Otherwise two sequential rounds succeed too seldom to finish within the time for recovery.
+        layout = msgspec.structs.replace(layout, testbed=msgspec.structs.replace(layout.testbed, pair_lifetime_ms=90))
     index = seed % FIRST_REGIONAL_SEED
     has_lasting_fault = FIRST_LASTING_FAULT_SEED <= index < FIRST_MAP_CHANGE_SEED
     if has_slow_network := FIRST_SLOW_NETWORK_SEED <= index < FIRST_LASTING_FAULT_SEED:
@@ -277,6 +283,7 @@ def _schedule_changes(
 def _submit_programs(cluster: SimulatedCluster, random: Random, delay_ns: int = 0) -> list[int]:
     """Return the times of the submissions."""
     processor_count, times_ns = cluster.layout.testbed.processor_count, []
+    is_purifying = cluster.simulator.seed >= FIRST_PURIFYING_SEED
     for index in range(random.randint(2, 5)):
         processors = random.sample(range(processor_count), random.randint(2, 3))
         program = generate_mirror_program(
@@ -290,7 +297,7 @@ def _submit_programs(cluster: SimulatedCluster, random: Random, delay_ns: int = 
         )
         at_ns = cluster.time_ns + delay_ns + (random.randrange(FAULT_PERIOD_NS * 3 // 4) if index else 0)
         job = cluster.submit(
-            program.submission,
+            _draw_quality(program.submission, random) if is_purifying else program.submission,
             f"user-{random.randrange(2)}",
             at_ns=at_ns,
             expected=program.expected,
@@ -301,6 +308,12 @@ def _submit_programs(cluster: SimulatedCluster, random: Random, delay_ns: int = 
             cluster.cancel(job, at_ns + random.randrange(PROGRAM_DURATION_NS))
         times_ns.append(at_ns)
     return times_ns
+
+
+def _draw_quality(submission: Submission, random: Random) -> Submission:
+    minimum, round_count = random.choice(((None, None), (None, 1), (None, 2), (0.8, None), (0.88, None)))
+    noise = random.choice((None, ProgramNoise(initial_fidelity=0.93)))
+    return msgspec.structs.replace(submission, noise=noise, min_pair_fidelity=minimum, purification_rounds=round_count)
 
 
 def _schedule_faults(

@@ -1,0 +1,164 @@
+"""One attempt on an idle route, for a program that purifies or has a minimum fidelity. See journal/purification.md.
+
+Its fidelity depends on every gap between its heralds, so the means are those of a fixed sample of attempts.
+"""
+
+import functools
+from collections.abc import Mapping, Sequence
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from qlease.model.fidelity import convert_to_werner
+from qlease.model.purification import compute_state_fidelity, decay_state, purify_states
+from qlease.model.swapping import PairQuality, Swapping
+from qlease.model.testbed import LinkSpec, Testbed
+from qlease.model.timing import compute_route_timing
+from qlease.scheduler.performance.attempts import Generation
+
+Floats = NDArray[Any]
+
+_SAMPLE_COUNT: Final = 2048
+_CACHED_HOP_COUNT: Final = 256
+# The kernel computes the same fidelity in another order, and requires a smaller margin.
+_FIDELITY_MARGIN: Final = 1e-11
+
+
+class _Outputs(NamedTuple):
+    """Samples of one hop's output. It is known `durations_ns` after the order, and `ages_ns` after its first herald."""
+
+    durations_ns: Floats
+    ages_ns: Floats
+    busy_ns: Floats
+    states: Floats
+
+
+class SampledGeneration(NamedTuple):
+    """Attempts are in time with `timely_probability`, whatever their fidelity. None exceeds `max_fidelity`."""
+
+    generation: Generation
+    timely_probability: float
+    max_fidelity: float
+
+
+def sample_generation(
+    testbed: Testbed, route: Sequence[int], swapping: Swapping, round_count: int
+) -> SampledGeneration:
+    """With sequential swaps, `route` is in the order of generation."""
+    quality, timing = swapping.quality, compute_route_timing(testbed, route)
+    assert quality is not None
+    measurements_ns = np.array(
+        [
+            testbed.processors[index].gate_duration_ns + testbed.processors[index].measurement_duration_ns
+            for index in route
+        ]
+    )
+    durations_ns, ages_ns, busy_ns, states = _sample_hops(testbed, route, quality, measurements_ns, round_count)
+    heralds_ns = durations_ns.cumsum(axis=0) if swapping.is_sequential else durations_ns
+    offsets_ns = np.array(timing.offsets_ns, np.float64)[:, None]
+    delays_ns, firsts_ns = np.diff(offsets_ns, axis=0), heralds_ns - ages_ns
+    limits_ns = np.minimum(
+        (firsts_ns - delays_ns).min(axis=0) + np.array(timing.hop_windows_ns, np.float64)[:, None] + delays_ns,
+        firsts_ns.min(axis=0) + float(swapping.cutoff_ns),
+    )
+    is_timely = (heralds_ns <= limits_ns).all(axis=0)
+    x, y, z = states.prod(axis=0)
+    storages_ns = _sum_storage_ns(heralds_ns, offsets_ns, measurements_ns)
+    fidelities = compute_state_fidelity(decay_state((x, y, z), storages_ns, quality.noise.coherence_ns))
+    is_adequate = fidelities >= quality.min_fidelity + _FIDELITY_MARGIN
+    # An attempt that fails the minimum ends when its storage, which grows from the first output on, is too long.
+    least_ns = _sum_storage_ns(np.zeros((len(route) - 1, 1)), offsets_ns, measurements_ns)
+    highest = compute_state_fidelity(decay_state((x, y, z), least_ns, quality.noise.coherence_ns))
+    shares = np.where(is_adequate, 1, (highest - quality.min_fidelity) / np.maximum(highest - fidelities, 1e-300))
+    first_ns, last_ns = heralds_ns.min(axis=0), heralds_ns.max(axis=0)
+    ends_ns = np.minimum(first_ns + shares.clip(0, 1) * (last_ns - first_ns), limits_ns.max(axis=0)).clip(min=1)
+    known_ns = np.minimum(heralds_ns, ends_ns)
+    busy_shares = ((known_ns - heralds_ns) / durations_ns + 1).clip(min=0)
+    generation = Generation(
+        timing.generation_window_ns,
+        float((is_timely & is_adequate).mean()),
+        known_ns.mean(axis=1).tolist(),
+        np.maximum(known_ns[1:], known_ns[:-1]).mean(axis=1).tolist(),
+        float(ends_ns.mean()),
+        (busy_shares * busy_ns).mean(axis=1).clip(min=1).tolist(),
+    )
+    return SampledGeneration(generation, float(is_timely.mean()), float(highest.max()))
+
+
+def describe_quality_defect(
+    testbed: Testbed, route: Sequence[int], swapping: Swapping, shortages: Mapping[int, str | None], minimum: float
+) -> str:
+    """Return why too few attempts succeed. `shortages` has each number of rounds, and why the devices cannot run it."""
+    assert swapping.quality is not None
+    texts, target = [], f"min_pair_fidelity = {swapping.quality.min_fidelity}"
+    for round_count, text in shortages.items():
+        if text is None:
+            generation, timely_probability, max_fidelity = sample_generation(testbed, route, swapping, round_count)
+            chance = f"with probability {generation.probability:.2g} (minimum {minimum}, failed swaps included)"
+            if max_fidelity < swapping.quality.min_fidelity:
+                text = f"the fidelity is at most {max_fidelity:.4f}"
+            elif timely_probability < minimum or not swapping.quality.min_fidelity:
+                text = f"all rounds end within the pair lifetime and cutoff_ms {chance}"
+            else:
+                text = f"an attempt is in time and has that fidelity {chance}"
+        texts.append(f"with purification_rounds = {round_count}, {text}")
+    return f"{target} is out of reach: " * bool(swapping.quality.min_fidelity) + "; ".join(texts)
+
+
+def _sample_hops(
+    testbed: Testbed, route: Sequence[int], quality: PairQuality, measurements_ns: Floats, round_count: int
+) -> _Outputs:
+    """Each array has the hops along its first axis. Equal links share their samples, in different orders."""
+    hops = []
+    for position, link in enumerate(testbed.list_route_links(route)):
+        spec = testbed.links[link]._replace(ends=(0, 0), initial_fidelity=quality.noise.get_initial_fidelity(link))
+        measurement_ns = int(measurements_ns[position : position + 2].max())
+        outputs = _sample_outputs(spec, measurement_ns, quality.noise.coherence_ns, round_count)
+        hops.append([column.take(_get_order(position), axis=-1) for column in outputs])
+    return _Outputs(*map(np.stack, zip(*hops, strict=True)))
+
+
+@functools.lru_cache(_CACHED_HOP_COUNT)
+def _get_order(position: int) -> NDArray[np.intp]:
+    return np.random.default_rng(position).permutation(_SAMPLE_COUNT)
+
+
+@functools.lru_cache(_CACHED_HOP_COUNT)
+def _sample_outputs(link: LinkSpec, measurement_ns: int, coherence_ns: int, round_count: int) -> _Outputs:
+    """Each round takes two consecutive outputs of the level below. A failure adds to the duration of the next."""
+    generator, count = np.random.default_rng(0), _SAMPLE_COUNT * 3**round_count
+    with np.errstate(divide="ignore"):
+        log_failure = np.log1p(-link.attempt_period_ns / link.mean_generation_ns)
+    busy_ns = link.attempt_period_ns * np.floor(np.log1p(-generator.random(count)) / log_failure + 1)
+    states = np.full((3, count), convert_to_werner(link.initial_fidelity))
+    durations_ns, ages_ns, round_ns = busy_ns + 2 * link.delay_ns, np.zeros(count), measurement_ns + link.delay_ns
+    for _ in range(round_count):
+        kept, measured = slice(0, len(busy_ns) - 1, 2), slice(1, None, 2)
+        probabilities, output = purify_states(
+            decay_state(tuple(states[:, kept]), 2 * (durations_ns[measured] + round_ns), coherence_ns),
+            decay_state(tuple(states[:, measured]), 2 * round_ns, coherence_ns),
+        )
+        is_success = generator.random(len(probabilities)) < probabilities
+        states, ages_ns = (
+            np.array(output)[:, is_success],
+            (ages_ns[kept] + durations_ns[measured] + round_ns)[is_success],
+        )
+        durations_ns, busy_ns = (
+            np.diff(times_ns.cumsum()[is_success], prepend=0)
+            for times_ns in (durations_ns[kept] + durations_ns[measured] + round_ns, busy_ns[kept] + busy_ns[measured])
+        )
+    indices = np.arange(_SAMPLE_COUNT) % len(busy_ns)
+    return _Outputs(durations_ns[indices], ages_ns[indices], busy_ns[indices], states[:, indices])
+
+
+def _sum_storage_ns(heralds_ns: Floats, offsets_ns: Floats, measurements_ns: Floats) -> Floats:
+    """Return the storage time of the hops' outputs, by the rules of the kernel's `timing`."""
+    propagation_ns, first_ns, last_ns = offsets_ns[-1], heralds_ns[0], heralds_ns[-1]
+    swaps_ns = np.maximum(heralds_ns[1:], heralds_ns[:-1]) + measurements_ns[1:-1, None]
+    if len(swaps_ns):
+        first_ns = np.maximum((swaps_ns + offsets_ns[1:-1]).max(axis=0), heralds_ns[-1] + propagation_ns)
+        last_ns = np.maximum((swaps_ns - offsets_ns[1:-1]).max(axis=0), heralds_ns[0]) + propagation_ns
+    ends_ns = first_ns + last_ns + measurements_ns[0] + measurements_ns[-1]
+    storages_ns: Floats = ends_ns + 2 * (swaps_ns.sum(axis=0) - heralds_ns.sum(axis=0) + propagation_ns)
+    return storages_ns

@@ -1,0 +1,80 @@
+"""`min_pair_fidelity`: the choice of a route and its rounds, regeneration, and refusal."""
+
+from itertools import pairwise
+from statistics import fmean
+
+import pytest
+from msgspec.structs import replace
+
+from qlease.model.errors import ProgramRefusedError
+from qlease.model.program import Submission
+from qlease.model.testbed import LinkOverride, ProgramNoise
+from qlease.verify.simulation.audit import SimulatedAuditor
+from tests.analysis.estimate_grid import estimate_program
+from tests.devices.harness import assert_testbed_is_idle
+from tests.purification.harness import (
+    STABLE_NOISE,
+    build_line,
+    build_submission,
+    get_refusal,
+    run_submission,
+    start_cluster,
+)
+
+
+@pytest.mark.parametrize("swapping", ["parallel", "sequential"])
+def test_pairs_below_the_minimum_are_regenerated_under_load(swapping):
+    cluster = start_cluster(build_line(4), 2, trace=True, swapping=swapping)
+    auditor = SimulatedAuditor(cluster)
+    cluster.submit(build_submission((1, 3), 8, 40), "other")
+    plain = cluster.submit(build_submission((0, 4), 2, 40))
+    job = run_submission(cluster, build_submission((0, 4), 2, 40, min_pair_fidelity=0.94, purification_rounds=0))
+    assert min(result.fidelity for result in cluster.read_results(plain)) < 0.935
+    assert 0.94 <= min(result.fidelity for result in cluster.read_results(job)) < 0.941
+    assert {pair.state for pair in cluster.read_pairs(job) if pair.reason == "low_fidelity"} == {"discarded"}
+    assert auditor.audit_after_recovery().violations == []
+    assert_testbed_is_idle(cluster)
+
+
+def test_storage_budget_acts_as_a_cutoff_on_two_hops():
+    """The first pair's two halves may wait for W = 5 ms, so a gate takes T + T / (2 (1 - exp(-W / T))) = 22.71 ms."""
+    fields = dict.fromkeys(("link_delay_us", "gate_duration_us", "measurement_duration_us"), 0)
+    testbed = build_line(2, attempt_period_us=10, success_probability=0.001, initial_fidelity=1, **fields)
+    cluster, minimum = start_cluster(testbed), (1 + 3 * 2.718281828 ** (-2 * 5 / 800)) / 4
+    job = run_submission(cluster, build_submission((0, 2), 1, 2000, min_pair_fidelity=minimum, purification_rounds=0))
+    latency_s = fmean(result.measured_at - result.ready_at for result in cluster.read_results(job))
+    assert 1000 * latency_s == pytest.approx(22.71, rel=0.06)
+    assert estimate_program(cluster, job.program).duration_s == pytest.approx(2 * 22.71, rel=0.06)
+
+
+@pytest.mark.parametrize(("minimum", "pair_counts"), [(0.8, (1, 2)), (0.85, (1, 4)), (0.92, (2, 8)), (0.97, (4, 8))])
+def test_each_route_has_the_fewest_rounds_that_reach_the_minimum(minimum, pair_counts):
+    cluster = start_cluster(build_line(2, pair_lifetime_ms=200))
+    source, noise = "qreg q[3]; cx q[0],q[1]; cx q[0],q[2];", ProgramNoise(**STABLE_NOISE)
+    submission = Submission(source, (0, 1, 2), pinned=True, executions=5, min_pair_fidelity=minimum, noise=noise)
+    results = cluster.read_results(run_submission(cluster, submission))
+    assert {(result.operation, len(result.pairs)) for result in results} == set(enumerate(pair_counts))
+    assert min(result.fidelity for result in results) >= minimum
+
+
+def test_route_with_better_links_is_taken_only_for_the_minimum():
+    links, overrides = (*pairwise(range(4)), (0, 3)), (LinkOverride((0, 3), initial_fidelity=0.985),)
+    cluster = start_cluster(replace(build_line(3, initial_fidelity=1), links=links, link_overrides=overrides))
+    for minimum, route in ((0.98, (0, 3)), (0.991, (0, 1, 2, 3))):
+        job = run_submission(cluster, build_submission((0, 3), 1, 5, min_pair_fidelity=minimum, purification_rounds=0))
+        assert {result.route for result in cluster.read_results(job)} == {route}
+
+
+@pytest.mark.parametrize(
+    ("settings", "options", "message"),
+    [
+        ({}, {"min_pair_fidelity": 1}, "with purification_rounds = 2, the fidelity is at most 0.98"),
+        ({}, {"min_pair_fidelity": 0.97, "purification_rounds": 0}, "= 0, the fidelity is at most 0.9565"),
+        ({}, {"min_pair_fidelity": 0.9564, "purification_rounds": 0}, "is in time and has that fidelity with prob"),
+        ({}, {"min_pair_fidelity": 0.9, "cutoff_ms": 0.01}, "within cutoff_ms = 0.01 of the first"),
+        ({"policy": "reserve-after-herald"}, {"min_pair_fidelity": 0.9}, "min_pair_fidelity is not available"),
+    ],
+)
+def test_minimum_that_no_route_reaches_is_refused(settings, options, message):
+    refusal = get_refusal(start_cluster(build_line(4), **settings), build_submission((0, 4), 1, 1, **options))
+    assert type(refusal) is ProgramRefusedError and message in refusal.message
