@@ -187,7 +187,7 @@ class FakeCluster:
         return LongestStep(0.001, 0.001)
 
     async def _create_program(self, request, replicas):
-        assert replicas == self.layout.list_ledger_replicas(self.layout.get_shard(request.program_id))
+        assert replicas == self.layout.rank_ledger_replicas(self.layout.get_shard(request.program_id))
         if request.program_id not in self.programs.keys() | self.tombstones:
             if self.refusal_times.get(request.program_id, request.seen_refusal_us) != request.seen_refusal_us:
                 raise UnavailableError("the key was refused after this request arrived")
@@ -224,7 +224,7 @@ class FakeCluster:
         programs = [
             program
             for program in self.programs.values()
-            if replicas == self.layout.list_ledger_replicas(self.layout.get_shard(program.id))
+            if replicas == self.layout.rank_ledger_replicas(self.layout.get_shard(program.id))
             and request.user in (None, program.user)
             and not (request.is_unfinished and program.state in FINAL_STATES)
             and (request.before is None or program.submitted_at < request.before)

@@ -23,7 +23,7 @@ def gateway(start_gateway, monkeypatch):
 
 
 def intercept_listing(gateway, shard, intercept):
-    list_programs, group = gateway.cluster._list_programs, gateway.cluster.layout.list_ledger_replicas(shard)
+    list_programs, group = gateway.cluster._list_programs, gateway.cluster.layout.rank_ledger_replicas(shard)
 
     async def list_after_interception(request, replicas):
         if replicas == group:

@@ -7,7 +7,7 @@ from random import Random
 import msgspec
 import pytest
 
-from qlease.gateway import program_index
+from qlease.gateway import listing, program_index
 from qlease.gateway.backend import Backend
 from qlease.gateway.listing import ProgramLister
 from qlease.gateway.monitoring.health import HealthMonitor
@@ -143,6 +143,33 @@ def test_requests_to_shards_do_not_grow_with_the_dashboards(cluster):
     assert all(listed and {item.user for item in listed} == {USERS[index % 3]} for index, listed in enumerate(listings))
     assert gateway.request_counts[ListPrograms] == 2 * len(USERS)
     assert gateway.request_counts[ListChanges] < 2 * 20
+
+
+def test_slow_shard_delays_the_listings_and_gets_no_more_requests(cluster):
+    gateway, call = get_gateway(cluster), get_gateway(cluster).backend.call
+
+    async def call_slowly(replicas, request, response_type):
+        await asyncio.sleep(2.5 * (replicas[0] in cluster.groups[1]))
+        return await call(replicas, request, response_type)
+
+    gateway.backend.call = call_slowly
+    listings = run_tasks(cluster, [gateway.find_programs(ListPrograms("alice", LIMIT)) for _ in range(20)])
+    assert listings[program_index.MIN_LISTING_RATE :] == [[]] * (20 - program_index.MIN_LISTING_RATE)
+
+
+def test_listing_is_complete_although_each_shard_sends_a_part_of_a_page(monkeypatch):
+    monkeypatch.setattr(listing, "PAGE_MARGIN", 1)
+    layout = build_layout(BUILT_IN_TESTBEDS["small"], coordinator_count=3, shard_count=8)
+    cluster = SimulatedCluster(layout, seed=1, create_gateway=IndexingGateway)
+    cluster._has_gateways = False
+    assert cluster.wait_until_ready()
+    submit_programs(cluster, 40, 1)
+    assert cluster.run_until_done()
+    gateway = get_gateway(cluster)
+    (expected,) = run_tasks(cluster, [gateway.list_programs(None)])
+    listings = run_tasks(cluster, [gateway.lister.list_programs(ListPrograms(None, size), False) for size in range(30)])
+    assert [[item.id for item in programs] for programs, _ in listings] == [list(expected)[:size] for size in range(30)]
+    assert len(expected) > 30 and gateway.request_counts[ListPrograms] > 8 * 30
 
 
 def test_index_gives_no_listing_while_a_shard_is_down(cluster):

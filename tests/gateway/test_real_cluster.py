@@ -33,19 +33,21 @@ def build_submission(remote_gate_count):
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     testbed = msgspec.structs.replace(BUILT_IN_TESTBEDS["small"], time_scale=5.0)
-    options = ClusterOptions(testbed=testbed, is_embedded=True, use_tls=True, shard_count=1, worker_count=1)
+    options = ClusterOptions(
+        testbed=testbed, is_embedded=True, use_tls=True, shard_count=1, worker_count=1, gateway_count=2
+    )
     with start_cluster(tmp_path_factory.mktemp("cluster"), options) as handle:
         yield handle
 
 
 @pytest.fixture
 def connect(cluster):
-    """Return a function that opens a client of each gateway for a token."""
+    """Return a function that opens a client of one gateway of each coordinator, for a token."""
     options = {"verify": ssl.create_default_context(cafile=cluster.ca_file), "timeout": 90, "trust_env": False}
     with ExitStack() as stack:
         yield lambda token: [
             stack.enter_context(httpx.Client(base_url=url, headers={"Authorization": f"Bearer {token}"}, **options))
-            for url in cluster.urls
+            for url in cluster.urls[1::2]
         ]
 
 
@@ -69,6 +71,9 @@ def test_any_gateway_serves_any_request(cluster, connect):
     assert {pair_id for result in results for pair_id in result.get("pairs", [])} == consumed_ids
     assert [len(client.get("/v1/programs").json()["programs"]) for client in (second, other_user)] == [1, 0]
     assert second.get("/v1/cluster").json()["urls"] == list(cluster.urls)
+    summary, health = (second.get(path).json() for path in ("/v1/cluster", "/statusz"))
+    assert first.get("/v1/cluster").json()["gateway"] == "gateway-0-c1" and len(summary["processors"]) == 8
+    assert health["gateway"] == "gateway-1-c0" and len(health["nodes"]) == len(cluster.layout.list_node_names())
     assert "qlease_catalog_up 1" in second.get("/metrics").text
 
     assert admin.delete("/v1/users/alice/token").status_code == 204

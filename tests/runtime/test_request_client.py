@@ -20,13 +20,13 @@ DECODER = msgspec.msgpack.Decoder(GetProgram | GetReplicaStatus)
 class ScriptedGroup:
     """The client's environment. The leader answers with its name, and never answers a long poll."""
 
-    def __init__(self, leader):
+    def __init__(self, leader, **options):
         self.name, self.random = "client", random.Random(1)
         self.time_ms, self.leader, self.term = 0, leader, 1
         self.silent_replicas = set()
         self.requests, self.results, self.leader_requests = [], [], []
         self.sent_count = 0
-        self.client = RequestClient(self)
+        self.client = RequestClient(self, **options)
 
     def read_clock(self):
         return self.time_ms * MILLISECOND
@@ -106,6 +106,20 @@ def test_long_poll_is_resent_to_a_reelected_leader():
     group.term = 2
     group.run_for(110)
     assert [name for name, _ in group.leader_requests] == ["a", "a"]
+
+
+def test_leader_is_probed_less_often_only_while_every_call_is_a_long_poll():
+    group = ScriptedGroup("a", long_poll_probe_factor=2.5)
+    group.call(wait_ms=3000)
+    group.run_for(5)
+    group.sent_count = 0
+    group.run_for(1010)
+    assert group.sent_count == 4
+    group.silent_replicas.add("a")
+    group.leader, group.term = "b", 2
+    group.call()
+    group.run_for(145)
+    assert group.results == ["b"]
 
 
 def test_lost_request_is_retried():

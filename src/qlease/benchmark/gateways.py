@@ -16,6 +16,8 @@ from qlease.model.errors import OverloadedError, QleaseError
 T = TypeVar("T")
 
 _PROBE_INTERVAL_S = 0.2
+# Beyond this many gateways the interval grows, so that a process sends no more probes.
+_MAX_PROBED_GATEWAY_COUNT = 10
 _PROBE_TIMEOUT_S = 0.5
 # Consecutive failed probes before a gateway's requests are abandoned. A busy gateway, or a busy event loop in this
 # process, fails one probe; resending its submissions then would only add load.
@@ -108,7 +110,8 @@ class GatewayGroup:
                 for attempt in self._attempts[url]:
                     if not attempt.expired():
                         attempt.reschedule(0)
-            await asyncio.sleep(_PROBE_INTERVAL_S)
+            factor = 1 if failure_count else max(len(self._urls) / _MAX_PROBED_GATEWAY_COUNT, 1)
+            await asyncio.sleep(_PROBE_INTERVAL_S * factor)
 
     def _choose_url(self, method: str) -> str:
         """Each method has its own rotation, so that reads do not unbalance the compilers."""

@@ -78,7 +78,7 @@ class Backend:
     def _load_layout(self, layout: Layout) -> None:
         self.layout = layout
         self.catalog_replicas = layout.list_catalog_replicas()
-        self.shard_replicas = [layout.list_ledger_replicas(shard) for shard in range(layout.shard_count)]
+        self.shard_replicas = [layout.rank_ledger_replicas(shard) for shard in range(layout.shard_count)]
 
     @overload
     async def call_catalog(self, request: CatalogRequest, response_type: type[T]) -> T: ...

@@ -1,13 +1,16 @@
 """The state that a gateway's handlers share, and an authenticated request as they see it."""
 
+import asyncio
 import re
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
 from typing import TypeVar
 
+import msgspec
 from aiohttp import hdrs, web
 
+from qlease.gateway.aggregators import AggregatedRead, AggregatorClient, ReadListing, ReadNodeHealth, ReadSummary
 from qlease.gateway.backend import Backend
 from qlease.gateway.listing import ProgramLister
 from qlease.gateway.middleware.authentication import Authenticator, Identity
@@ -62,6 +65,7 @@ class Gateway:
         self.lister = ProgramLister(self.backend, self.health)
         self.program_index = ProgramIndex(self.backend, self.lister)
         self.summaries = SummaryEncoder()
+        self.aggregators = AggregatorClient(options.node_name, self.backend, self.answer_read)
         self.steps = StepCollector(layout, options.probe_client)
         self.rate_limiter = RateLimiter(limits.requests_per_second, limits.request_burst)
         self.streams = Quota("open streams and long polls", limits.max_open_streams_per_user, limits.max_open_streams)
@@ -82,6 +86,24 @@ class Gateway:
         self.urls, self.headers = urls, ResponseHeaders(urls)
         self.steps = StepCollector(cluster_map.layout, self.options.probe_client)
         self.nodes = NodeMonitor(cluster_map.layout, self.health, self.options.probe_client)
+
+    async def answer_read(self, request: AggregatedRead) -> object:
+        match request:
+            case ReadNodeHealth():
+                return await self.nodes.encoded_health.get_value()
+            case ReadSummary(user, has_replicas):
+                status = self.health.cluster_status.get_value()
+                if not has_replicas:
+                    return self.summaries.encode_summary(await status, [], [], user)
+                parts = await asyncio.gather(status, self.health.replicas.get_value(), self.nodes.services.get_value())
+                return self.summaries.encode_summary(*parts, user)
+            case ReadListing(listing):
+                return await self.program_index.find_programs(listing)
+        return None
+
+    def encode_own_fields(self) -> bytes:
+        """Return the JSON object that this gateway adds to an aggregator's answer."""
+        return msgspec.json.encode({"gateway": self.options.node_name, "urls": self.urls})
 
     @property
     def has_compilers(self) -> bool:

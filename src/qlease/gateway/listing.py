@@ -2,7 +2,8 @@
 
 import asyncio
 import heapq
-from typing import NamedTuple
+from collections.abc import Mapping
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -14,6 +15,8 @@ from qlease.protocol.ledger_api import MAX_LISTED_PROGRAMS, ListPrograms
 
 # A partial listing checks at this interval whether the shards that it waits for have a leader. An election is shorter.
 LEADER_CHECK_INTERVAL_S = 1.0
+# IDs spread programs evenly, so a shard is asked for twice its share of a page and this many more.
+PAGE_MARGIN = 8
 
 
 class Listing(NamedTuple):
@@ -31,9 +34,10 @@ class ProgramLister:
         programs: list[ProgramStatus] = []
         all_shards = range(len(self._backend.shard_replicas))
         shards, limit, before = list(all_shards), request.limit, request.before
-        while (count := min(limit - len(programs), MAX_LISTED_PROGRAMS)) > 0:
+        while (missing_count := limit - len(programs)) > 0:
+            count = min(missing_count, 2 * missing_count // len(shards) + PAGE_MARGIN, MAX_LISTED_PROGRAMS)
             page_request = msgspec.structs.replace(request, shard_count=len(all_shards), limit=count, before=before)
-            lists = await self._fetch_lists(shards, page_request, allows_partial)
+            lists = await self.ask_shards(dict.fromkeys(shards, page_request), list[ProgramStatus], allows_partial)
             shards = list(lists)
             merged = heapq.merge(*lists.values(), key=lambda status: status.submitted_at, reverse=True)
             # A shard with a full list may have more programs, which are older than its last.
@@ -45,14 +49,14 @@ class ProgramLister:
         tied = [status for status in programs[limit:] if status.submitted_at == programs[limit - 1].submitted_at]
         return Listing(programs[:limit] + tied, sorted(set(all_shards).difference(shards)))
 
-    async def _fetch_lists(
-        self, shards: list[int], request: ListPrograms, allows_partial: bool
-    ) -> dict[int, list[ProgramStatus]]:
-        """Return the list of each shard that answers. A slow shard that has a leader gets the whole timeout."""
+    async def ask_shards(
+        self, requests: Mapping[int, object], response_type: Any, allows_partial: bool
+    ) -> dict[int, Any]:
+        """Return the response of each shard that answers. A slow shard that has a leader gets the whole timeout."""
         groups = self._backend.shard_replicas
         tasks = {
-            shard: asyncio.create_task(self._backend.call(groups[shard], request, list[ProgramStatus]))
-            for shard in shards
+            shard: asyncio.create_task(self._backend.call(groups[shard], request, response_type))
+            for shard, request in requests.items()
         }
         for task in tasks.values():
             task.add_done_callback(mark_exception_retrieved)
@@ -69,7 +73,7 @@ class ProgramLister:
         finally:
             for task in tasks.values():
                 task.cancel()
-        if (missing_shards := [shard for shard in shards if shard not in lists]) and not (lists and allows_partial):
+        if (missing_shards := [shard for shard in requests if shard not in lists]) and not (lists and allows_partial):
             outage = await self._health.describe_outage(groups[missing_shards[0]])
             hint = "; partial=true lists the programs of the other shards" if lists else ""
             names = ", ".join(f"ledger-{shard}" for shard in missing_shards)

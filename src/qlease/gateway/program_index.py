@@ -15,7 +15,7 @@ import msgspec
 
 from qlease.gateway.backend import Backend
 from qlease.gateway.listing import LEADER_CHECK_INTERVAL_S, ProgramLister
-from qlease.model.errors import QleaseError
+from qlease.model.errors import QleaseError, UnavailableError
 from qlease.model.program import FINAL_STATES, ProgramStatus
 from qlease.protocol.ledger_api import ListChanges, ListingChanges, ListingCursor, ListPrograms
 
@@ -146,9 +146,10 @@ class ProgramIndex:
 
     async def _fill_index(self, user: str | None, index: _UserIndex) -> None:
         """This follows a round that indexed `user`, so the later rounds bring every change that the listing lacks."""
-        with contextlib.suppress(QleaseError, TimeoutError):
-            async with asyncio.timeout(LEADER_CHECK_INTERVAL_S):
-                index.fill((await self._lister.list_programs(ListPrograms(user, USER_CAPACITY), False)).programs)
+        with contextlib.suppress(QleaseError):
+            programs, missing_shards = await self._lister.list_programs(ListPrograms(user, USER_CAPACITY), True)
+            if not missing_shards:
+                index.fill(programs)
         index.filling = None
 
     async def _join_round(self, user: str | None) -> dict[str | None, list[_Row]]:
@@ -168,9 +169,8 @@ class ProgramIndex:
             unfinished = {}
             try:
                 if self._sent_at >= self._suspended_until:
-                    async with asyncio.timeout(LEADER_CHECK_INTERVAL_S):
-                        unfinished = await self._run_round(users)
-            except (QleaseError, TimeoutError):
+                    unfinished = await self._run_round(users)
+            except QleaseError:
                 # `ProgramLister` finds out which shard is missing.
                 self._suspended_until = loop.time() + LEADER_CHECK_INTERVAL_S
             finally:
@@ -181,8 +181,12 @@ class ProgramIndex:
         self._users = {user: index for user, index in self._users.items() if index.used_at > idle_at}
         cursors = self._cursors if len(self._cursors) == len(groups) else [ListingCursor()] * len(groups)
         requests = (ListChanges(cursor, list(self._users), list(listing_users), len(groups)) for cursor in cursors)
-        calls = (self._backend.call(*item, ListingChanges) for item in zip(groups, requests, strict=True))
-        responses: list[ListingChanges] = await asyncio.gather(*calls)
+        # A slow shard delays the round. Separate listings would only add to its load, and to that of all the others.
+        responses: list[ListingChanges] = list(
+            (await self._lister.ask_shards(dict(enumerate(requests)), ListingChanges, allows_partial=True)).values()
+        )
+        if len(responses) < len(groups):
+            raise UnavailableError("a shard has no leader")
         self._cursors = [response.cursor for response in responses]
         self._apply_changes(responses)
         lists: dict[str | None, list[list[ProgramStatus]]] = {user: [] for user in listing_users}

@@ -10,6 +10,7 @@ import numpy.ma  # noqa: F401
 from aiohttp import web
 
 from qlease.compiler.payload import COMPILE_TARGET
+from qlease.gateway.aggregators import AggregatedRead
 from qlease.gateway.application import build_application
 from qlease.gateway.context import Gateway
 from qlease.gateway.middleware.connection import HttpConnection
@@ -40,6 +41,7 @@ async def run_gateway(
     gateway = Gateway(maps.current.layout, client, pool, options)
     gateway.apply_map(maps.current, tuple(list_urls()))
     maps.subscribe(lambda cluster_map: gateway.apply_map(cluster_map, tuple(list_urls())))
+    client.serve_requests(AggregatedRead, gateway.answer_read)
     try:
         async with serve_http(gateway) as port:
             await gateway.start_compilers()

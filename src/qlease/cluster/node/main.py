@@ -268,7 +268,7 @@ async def serve_node(
     coroutines: list[Coroutine[Any, Any, None]] = []
     if get_role(name) in ("gateway", "sampler"):
         probe_interval_ns = compute_probe_interval_ns(config.layout.settings.election_timeout_ms)
-        client = AsyncRequestClient(runner, runner.wake, probe_interval_ns)
+        client = AsyncRequestClient(runner, runner.wake, probe_interval_ns, tries_first_replica=True)
         maps = MapFollower(runner, config.layout)
         maps.intercept_messages(client)
         runner.start(client)

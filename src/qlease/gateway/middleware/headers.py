@@ -12,6 +12,10 @@ _PREFLIGHT_HEADERS = _READ_ACCESS | {
     hdrs.ACCESS_CONTROL_ALLOW_HEADERS: hdrs.AUTHORIZATION,
     hdrs.ACCESS_CONTROL_MAX_AGE: "600",
 }
+_POLICY = (
+    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
+    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+)
 
 
 class ResponseHeaders:
@@ -22,12 +26,10 @@ class ResponseHeaders:
         sources = dict.fromkeys(
             f"{url.partition('[')[0]}*{url.partition(']')[2]}" if "[" in url else url for url in gateway_urls
         )
+        # Only the page has this part, which grows with the cluster.
+        self._page_policy = f"{_POLICY}; connect-src 'self' {' '.join(sources)}"
         self._headers = {
-            "Content-Security-Policy": (
-                "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
-                f"connect-src 'self' {' '.join(sources)}; "
-                "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
-            ),
+            "Content-Security-Policy": _POLICY,
             "X-Content-Type-Options": "nosniff",
             "Referrer-Policy": "no-referrer",
             "Cache-Control": "no-store",
@@ -36,6 +38,8 @@ class ResponseHeaders:
 
     async def add_headers(self, request: web.Request, response: web.StreamResponse) -> None:
         response.headers.update(self._headers)
+        if response.content_type == "text/html":
+            response.headers["Content-Security-Policy"] = self._page_policy
         if request.method == hdrs.METH_GET and hdrs.ORIGIN in request.headers:
             response.headers.update(_READ_ACCESS)
 

@@ -20,3 +20,8 @@ def build_error_response(error: QleaseError, status: int | None = None) -> web.R
     elif response.status == 401:
         response.headers[hdrs.WWW_AUTHENTICATE] = "Bearer"
     return response
+
+
+def join_json_objects(first: bytes, second: bytes) -> bytes:
+    """Return one encoded object with the fields of two, of which neither is empty."""
+    return b"%b,%b" % (first[:-1], second[1:])

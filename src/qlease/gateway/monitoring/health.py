@@ -1,7 +1,7 @@
 """The cluster's status and replica health, fetched once for all the requests that ask at about the same time."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Mapping, Sequence
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -104,6 +104,13 @@ class HealthMonitor:
     async def describe_low_disks(self) -> str | None:
         return describe_low_disks(await self.replicas.get_value(), self._backend.layout.settings)
 
+    async def describe_problems(self, leaderless_groups: Mapping[str, Sequence[str]]) -> dict[str, object]:
+        outages = [
+            {"group": group, "message": (await self.describe_outage(members)).removeprefix(": ")}
+            for group, members in leaderless_groups.items()
+        ]
+        return {"outages": outages, "low_disk": await self.describe_low_disks()}
+
     async def _fetch_cluster_status(self) -> ClusterStatus:
         last = self._last_status
         status = await self._backend.call_catalog(
@@ -123,7 +130,7 @@ class HealthMonitor:
 
     async def _probe_replicas(self) -> list[ReplicaHealth]:
         groups = [self._backend.catalog_replicas, *self._backend.shard_replicas]
-        return await asyncio.gather(*(self._probe_replica(name) for names in groups for name in names))
+        return await asyncio.gather(*(self._probe_replica(name) for names in groups for name in sorted(names)))
 
     async def _probe_replica(self, name: str) -> ReplicaHealth:
         role = get_role(name)

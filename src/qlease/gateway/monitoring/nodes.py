@@ -10,6 +10,7 @@ from qlease.protocol.layout import Layout, get_coordinator, get_role
 from qlease.runtime.rpc.client import AsyncRequestClient
 from qlease.runtime.step_meter import GetLongestStep, LongestStep
 
+# A dashboard asks once a second, and each new answer takes a request to every process.
 _MIN_AGE_S = 0.5
 
 
@@ -30,8 +31,14 @@ class NodeMonitor:
         self._client = probe_client
         self.services = self._share_pings([*layout.list_gateways(), *layout.list_relays(), *layout.list_samplers()])
         self._workers = self._share_pings([*layout.list_workers(), *layout.list_spares()])
+        self.encoded_health = SharedFetch(self._encode_health, _MIN_AGE_S)
 
-    async def list_nodes(self) -> list[NodeHealth]:
+    async def _encode_health(self) -> bytes:
+        nodes = await self._list_nodes()
+        problems = await self._health.describe_problems(await self._health.list_leaderless_groups())
+        return msgspec.json.encode({"nodes": nodes, **problems})
+
+    async def _list_nodes(self) -> list[NodeHealth]:
         replicas, services, workers = await asyncio.gather(
             self._health.replicas.get_value(), self.services.get_value(), self._workers.get_value()
         )

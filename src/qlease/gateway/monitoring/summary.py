@@ -7,6 +7,10 @@ import msgspec
 from aiohttp import hdrs, web
 
 from qlease.catalog.status import ClusterStatus, LinkSummary
+from qlease.gateway.middleware.responses import join_json_objects
+from qlease.gateway.monitoring.health import ReplicaHealth
+from qlease.gateway.monitoring.nodes import NodeHealth
+from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
 
 _GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
 # A compressor of the default size takes longer to initialize than a suffix takes to compress.
@@ -17,31 +21,54 @@ _COMPRESSION_LEVEL = 1
 _MIN_COMPRESSED_BYTES = 16 << 10
 
 
-class SummaryEncoder:
-    """The devices come first in a body, so each response appends its own deflate blocks to theirs (RFC 1952)."""
+class EncodedDevices(msgspec.Struct, frozen=True, array_like=True):
+    """The start of a gzip stream with the first fields of a JSON object, and their CRC-32 and size."""
 
+    compressed: bytes
+    checksum: int
+    size_bytes: int
+
+
+class Summary(msgspec.Struct, frozen=True, array_like=True):
+    """`fields` is the JSON object of everything but the `devices` and the gateway's own fields."""
+
+    devices: EncodedDevices
+    fields: bytes
+
+
+class SummaryEncoder:
     def __init__(self) -> None:
         self._links: list[LinkSummary] | None = None
-        self._prefix = self._compressed_prefix = b""
-        self._checksum = 0
+        self._devices = EncodedDevices(b"", 0, 0)
 
-    def build_response(self, request: web.Request, status: ClusterStatus, additions: dict[str, object]) -> web.Response:
-        fields = msgspec.structs.asdict(status) | additions
+    def encode_summary(
+        self, status: ClusterStatus, replicas: list[ReplicaHealth], services: list[NodeHealth], user: str | None
+    ) -> Summary:
+        """With a `user`, leave out the others' accounts and refusals."""
+        fields = msgspec.structs.asdict(status)
+        fields |= {"replicas": replicas, "services": services, "latency_buckets_ms": LATENCY_BUCKETS_MS}
+        if user is not None:
+            fields["users"] = [account for account in status.users if account.name == user]
+            fields["recent_refusals"] = [refusal for refusal in status.recent_refusals if refusal.user == user]
         devices = {name: fields.pop(name) for name in ("links", "processors")}
         if status.links is not self._links:
-            self._links, self._prefix = status.links, msgspec.json.encode(devices)[:-1] + b","
-            self._checksum, compressor = (
-                zlib.crc32(self._prefix),
-                zlib.compressobj(_COMPRESSION_LEVEL, wbits=_GZIP_WINDOW_BITS),
-            )
-            self._compressed_prefix = compressor.compress(self._prefix) + compressor.flush(zlib.Z_SYNC_FLUSH)
-        suffix = msgspec.json.encode(fields)[1:]
-        if len(self._prefix) < _MIN_COMPRESSED_BYTES or not _accepts_gzip(request):
-            return web.Response(body=self._prefix + suffix, content_type="application/json")
-        compressor = zlib.compressobj(_COMPRESSION_LEVEL, wbits=-_SUFFIX_WINDOW_BITS, memLevel=_SUFFIX_MEMORY_LEVEL)
-        trailer = struct.pack("<II", zlib.crc32(suffix, self._checksum), len(self._prefix) + len(suffix))
-        body = b"".join((self._compressed_prefix, compressor.compress(suffix), compressor.flush(), trailer))
-        return web.Response(body=body, content_type="application/json", headers={hdrs.CONTENT_ENCODING: "gzip"})
+            self._links, prefix = status.links, msgspec.json.encode(devices)[:-1] + b","
+            compressor = zlib.compressobj(_COMPRESSION_LEVEL, wbits=_GZIP_WINDOW_BITS)
+            compressed = compressor.compress(prefix) + compressor.flush(zlib.Z_SYNC_FLUSH)
+            self._devices = EncodedDevices(compressed, zlib.crc32(prefix), len(prefix))
+        return Summary(self._devices, msgspec.json.encode(fields))
+
+
+def build_summary_response(request: web.Request, summary: Summary, own_fields: bytes) -> web.Response:
+    """The devices come first in a body, so each response appends its own deflate blocks to theirs (RFC 1952)."""
+    devices, suffix = summary.devices, join_json_objects(summary.fields, own_fields)[1:]
+    if devices.size_bytes < _MIN_COMPRESSED_BYTES or not _accepts_gzip(request):
+        prefix = zlib.decompressobj(_GZIP_WINDOW_BITS).decompress(devices.compressed)
+        return web.Response(body=prefix + suffix, content_type="application/json")
+    compressor = zlib.compressobj(_COMPRESSION_LEVEL, wbits=-_SUFFIX_WINDOW_BITS, memLevel=_SUFFIX_MEMORY_LEVEL)
+    trailer = struct.pack("<II", zlib.crc32(suffix, devices.checksum), devices.size_bytes + len(suffix))
+    body = b"".join((devices.compressed, compressor.compress(suffix), compressor.flush(), trailer))
+    return web.Response(body=body, content_type="application/json", headers={hdrs.CONTENT_ENCODING: "gzip"})
 
 
 def _accepts_gzip(request: web.Request) -> bool:

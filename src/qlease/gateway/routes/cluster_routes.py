@@ -12,17 +12,18 @@ from aiohttp import web
 from msgspec import Meta
 from prometheus_client import CONTENT_TYPE_LATEST
 
+from qlease.gateway.aggregators import ReadSummary
 from qlease.gateway.context import Call, Route
 from qlease.gateway.middleware.bodies import decode_query
 from qlease.gateway.middleware.request_ids import choose_secret_key, derive_request_id
 from qlease.gateway.middleware.responses import build_json_response
 from qlease.gateway.monitoring.health import MAX_STATUS_AGE_S, SharedFetch
 from qlease.gateway.monitoring.steps import METRICS_WINDOW_S
+from qlease.gateway.monitoring.summary import Summary, build_summary_response
 from qlease.model.errors import InvalidInputError, UnavailableError
 from qlease.model.testbed import TestbedSpec
 from qlease.protocol.catalog_api import GetRetention, GetTestbed, Retention, SetDrained, SetRetentionPeriod
 from qlease.protocol.layout_history import TestbedVersion
-from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
 from qlease.runtime.step_meter import MAX_WINDOW_S
 
 # A scrape reports `qlease_catalog_up 0` after this time, well before Prometheus's default timeout of 10 s.
@@ -57,30 +58,9 @@ class RetentionRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 async def get_cluster(call: Call) -> web.Response:
     """Return goodput, load, shards, devices, refusals and `urls`, and with `replicas` every coordinator process."""
-    health = call.gateway.health
-    if decode_query(call.request.query, ClusterQuery).replicas:
-        fetches = (
-            health.cluster_status.get_value(),
-            health.replicas.get_value(),
-            call.gateway.nodes.services.get_value(),
-        )
-        status, replicas, services = await asyncio.gather(*fetches)
-    else:
-        status, replicas, services = await health.cluster_status.get_value(), [], []
-    if call.owner_filter is not None:
-        status = msgspec.structs.replace(
-            status,
-            users=[user for user in status.users if user.name == call.owner_filter],
-            recent_refusals=[refusal for refusal in status.recent_refusals if refusal.user == call.owner_filter],
-        )
-    additions: dict[str, object] = {
-        "gateway": call.gateway.options.node_name,
-        "urls": call.gateway.urls,
-        "replicas": replicas,
-        "services": services,
-        "latency_buckets_ms": LATENCY_BUCKETS_MS,
-    }
-    return call.gateway.summaries.build_response(call.request, status, additions)
+    request = ReadSummary(call.owner_filter, decode_query(call.request.query, ClusterQuery).replicas)
+    summary = await call.gateway.aggregators.read(request, Summary)
+    return build_summary_response(call.request, summary, call.gateway.encode_own_fields())
 
 
 async def get_configuration(call: Call) -> web.Response:

@@ -7,6 +7,7 @@ import msgspec
 from aiohttp import web
 from msgspec import Meta
 
+from qlease.gateway.aggregators import ReadListing
 from qlease.gateway.context import WAIT_SLICE_MS, Call, Route
 from qlease.gateway.listing import Listing
 from qlease.gateway.middleware.bodies import decode_query
@@ -79,7 +80,7 @@ async def list_programs(call: Call) -> web.Response:
     """
     query = decode_query(call.request.query, ListQuery)
     request = ListPrograms(call.owner_filter, query.limit, query.before, query.unfinished)
-    encoded, listing = await call.gateway.program_index.find_programs(request), Listing([], [])
+    encoded, listing = await call.gateway.aggregators.read(ReadListing(request), list[bytes] | None), Listing([], [])
     if encoded is None:
         encoded, listing = [], await call.gateway.lister.list_programs(request, query.partial)
     programs, missing_shards = listing

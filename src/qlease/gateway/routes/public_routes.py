@@ -1,20 +1,16 @@
 """Handlers that need no token: liveness, readiness, node health and the dashboard's static files."""
 
-from collections.abc import Mapping, Sequence
 from importlib import resources
 from pathlib import PurePath
 
-import msgspec
 from aiohttp import web
 
+from qlease.gateway.aggregators import ReadNodeHealth
 from qlease.gateway.context import Gateway
-from qlease.gateway.middleware.responses import build_json_response
-from qlease.gateway.monitoring.health import SharedFetch
+from qlease.gateway.middleware.responses import build_json_response, join_json_objects
 from qlease.model.errors import NotFoundError, UnavailableError
 
 CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
-# A dashboard asks once a second, and each new answer takes a request to every process.
-MAX_NODE_HEALTH_AGE_S = 0.5
 
 
 class PublicRoutes:
@@ -22,7 +18,6 @@ class PublicRoutes:
 
     def __init__(self, gateway: Gateway) -> None:
         self._gateway = gateway
-        self._node_health = SharedFetch(self._encode_node_health, MAX_NODE_HEALTH_AGE_S)
         self._files = {
             file.name: (file.read_bytes(), CONTENT_TYPES[suffix])
             for file in (resources.files("qlease.gateway") / "static").iterdir()
@@ -55,28 +50,15 @@ class PublicRoutes:
         if "catalog" in groups or len(groups) == len(gateway.backend.shard_replicas):
             outage = await gateway.health.describe_outage(next(iter(groups.values())))
             raise UnavailableError(f"no leader is reachable for {', '.join(groups)}{outage}")
-        problems = await self._describe_problems(groups)
+        problems = await gateway.health.describe_problems(groups)
         status = "degraded" if any(problems.values()) else "ok"
         return build_json_response({"status": status, "gateway": gateway.options.node_name, **problems})
 
     async def get_node_health(self, request: web.Request) -> web.Response:
         """Return each process's state. No token is needed, because none can be checked during the catalog's outage."""
-        return web.Response(body=await self._node_health.get_value(), content_type="application/json")
-
-    async def _encode_node_health(self) -> bytes:
-        options = self._gateway.options
-        nodes = await self._gateway.nodes.list_nodes()
-        problems = await self._describe_problems(await self._gateway.health.list_leaderless_groups())
-        return msgspec.json.encode(
-            {"gateway": options.node_name, "urls": self._gateway.urls, "nodes": nodes, **problems}
-        )
-
-    async def _describe_problems(self, groups: Mapping[str, Sequence[str]]) -> dict[str, object]:
-        outages = [
-            {"group": group, "message": (await self._gateway.health.describe_outage(members)).removeprefix(": ")}
-            for group, members in groups.items()
-        ]
-        return {"outages": outages, "low_disk": await self._gateway.health.describe_low_disks()}
+        health = await self._gateway.aggregators.read(ReadNodeHealth(), bytes)
+        body = join_json_objects(self._gateway.encode_own_fields(), health)
+        return web.Response(body=body, content_type="application/json")
 
     async def get_static_file(self, request: web.Request) -> web.Response:
         """Return a file of the dashboard."""

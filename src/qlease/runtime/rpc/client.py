@@ -8,7 +8,7 @@ If only the leader's followers answer, the calls go through one of them.
 import asyncio
 import functools
 import heapq
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Final, TypeVar, overload
 
@@ -18,13 +18,22 @@ from qlease.model.errors import QleaseError, UnavailableError, build_error
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.outage import StorageStatus, describe_group_outage
-from qlease.runtime.rpc.requests import Response, decode_response, encode_forwarded, encode_request
+from qlease.runtime.rpc.requests import (
+    Reply,
+    Response,
+    decode_request,
+    decode_response,
+    encode_forwarded,
+    encode_request,
+)
 
 Value = TypeVar("Value")
 
 # A leader with pending calls is probed after this much silence. It is below the election timeout, so the client is
 # already probing every replica when a new leader is elected.
 LEADER_PROBE_INTERVAL_NS: Final = 100 * MILLISECOND
+# A leader holds a long poll of nearly every gateway and sampler, so they probe it this many times less often for those.
+LONG_POLL_PROBE_FACTOR: Final = 2.5
 SEARCH_INTERVAL_NS: Final = 40 * MILLISECOND
 FIRST_RETRY_NS: Final = 400 * MILLISECOND
 MAX_RETRY_NS: Final = 2 * SECOND
@@ -67,6 +76,7 @@ class _Group:
     # When the proxy last named the leader.
     proxy_ns: int = 0
     calls: dict[int, "_Call"] = field(default_factory=dict)
+    long_poll_count: int = 0
     # Each replica's last answer to a probe, with its time.
     probe_answers: dict[str, tuple[int, _ProbeResult]] = field(default_factory=dict)
     # The same for replicas that have answered with the reason why they wait to join the group.
@@ -102,6 +112,7 @@ class RequestClient:
     """Calls replica groups and single nodes, without I/O. Requests must be idempotent, because they are retried.
 
     The first call to a group probes all its replicas at once, or with `tries_first_replica` only after a silence.
+    While all calls to a group are long polls, a silence may be `long_poll_probe_factor` times as long.
     """
 
     def __init__(
@@ -109,7 +120,9 @@ class RequestClient:
         environment: Environment,
         probe_interval_ns: int = LEADER_PROBE_INTERVAL_NS,
         tries_first_replica: bool = False,
+        long_poll_probe_factor: float = 1.0,
     ) -> None:
+        self._long_poll_probe_interval_ns = round(probe_interval_ns * long_poll_probe_factor)
         self._tries_first_replica = tries_first_replica
         self._probe_interval_ns = probe_interval_ns
         self._environment = environment
@@ -134,10 +147,13 @@ class RequestClient:
         """
         now_ns = self._environment.read_clock()
         group = self._get_group(tuple(replicas))
-        if not group.calls and not group.proxied_leader:
-            group.probe_at_ns = now_ns + (
-                self._probe_interval_ns if group.term is not None or self._tries_first_replica else 0
-            )
+        is_long_poll = _is_long_poll(request)
+        probe_at_ns = now_ns + (self._long_poll_probe_interval_ns if is_long_poll else self._probe_interval_ns)
+        if group.calls or group.proxied_leader:
+            group.probe_at_ns = min(group.probe_at_ns, probe_at_ns)
+        else:
+            group.probe_at_ns = probe_at_ns if group.term is not None or self._tries_first_replica else now_ns
+        group.long_poll_count += is_long_poll
         call = _Call(self._allocate_id(), group, request, response_type, callback, now_ns, timeout_ns)
         self._send_call(call, now_ns)
         self._calls[call.id] = group.calls[call.id] = call
@@ -147,6 +163,7 @@ class RequestClient:
         """Forget a call without running its callback. The server may still execute it."""
         if call := self._calls.pop(call_id, None):
             del call.group.calls[call_id]
+            call.group.long_poll_count -= _is_long_poll(call.request)
 
     def get_leader(self, replicas: Sequence[str]) -> str:
         """Return the presumed leader of `replicas`."""
@@ -255,13 +272,15 @@ class RequestClient:
 
     def _confirm_target(self, group: _Group) -> None:
         group.is_searching, group.proxied_leader, group.named_term = False, None, None
-        group.probe_at_ns = self._environment.read_clock() + self._probe_interval_ns
+        is_waiting = group.long_poll_count == len(group.calls)
+        interval_ns = self._long_poll_probe_interval_ns if is_waiting else self._probe_interval_ns
+        group.probe_at_ns = self._environment.read_clock() + interval_ns
 
     def _handle_result(self, call: _Call, sender: str, response: Response) -> None:
         result = build_error(response.error) if response.error else _decode_result(call, response)
+        self.cancel(call.id)
         if sender == call.group.target and not call.group.proxied_leader:
             self._confirm_target(call.group)
-        self.cancel(call.id)
         call.callback(result)
 
     def _handle_redirect(self, call: _Call, sender: str, leader: str | None) -> None:
@@ -323,6 +342,10 @@ class RequestClient:
                 self._send_call(call, now_ns)
 
 
+def _is_long_poll(request: object) -> bool:
+    return bool(getattr(request, "wait_ms", 0))
+
+
 def _decode_result(call: _Call, response: Response) -> Any:
     try:
         return _get_decoder(call.response_type).decode(response.body)
@@ -334,14 +357,42 @@ class AsyncRequestClient:
     """A `RequestClient` for asyncio programs. It is the `Node` of its runner; `wake` makes the runner advance it."""
 
     def __init__(
-        self, environment: Environment, wake: Callable[[], None], probe_interval_ns: int = LEADER_PROBE_INTERVAL_NS
+        self,
+        environment: Environment,
+        wake: Callable[[], None],
+        probe_interval_ns: int = LEADER_PROBE_INTERVAL_NS,
+        tries_first_replica: bool = False,
     ) -> None:
         self.name = environment.name
-        self._client = RequestClient(environment, probe_interval_ns)
+        self._client = RequestClient(environment, probe_interval_ns, tries_first_replica, LONG_POLL_PROBE_FACTOR)
         self._wake = wake
-        self.handle_message = self._client.handle_message
+        self._environment = environment
+        self._accept_request: Callable[[str, bytes], None] = lambda sender, payload: None
         self.advance = self._client.advance
         self.get_leader = self._client.get_leader
+
+    def handle_message(self, sender: str, payload: bytes) -> None:
+        (self._accept_request if payload[0] == Kind.REQUEST else self._client.handle_message)(sender, payload)
+
+    def serve_requests(self, request_type: Any, answer_request: Callable[[Any], Awaitable[object]]) -> None:
+        """Also answer other nodes' requests, each in a task. A retry of one that is in progress is dropped."""
+        loop = asyncio.get_running_loop()
+        tasks: dict[tuple[str, int], asyncio.Task[None]] = {}
+
+        async def send_answer(request: object, reply: Reply) -> None:
+            try:
+                reply.send(await answer_request(request))
+            except QleaseError as error:
+                reply.fail(error)
+            finally:
+                del tasks[reply.sender, reply.request_id]
+
+        def accept_request(sender: str, payload: bytes) -> None:
+            request, reply = decode_request(self._environment, sender, payload, _get_decoder(request_type))
+            if (sender, reply.request_id) not in tasks:
+                tasks[sender, reply.request_id] = loop.create_task(send_answer(request, reply))
+
+        self._accept_request = accept_request
 
     @overload
     async def call(

@@ -87,7 +87,7 @@ class _SamplerNode:
     def assign_groups(self, layout: Layout) -> None:
         """Poll this sampler's shards. The poll of another group ends after its present request."""
         shards = assign_shards(layout, self._client.name) if self._client.name in layout.list_samplers() else []
-        self._groups = [layout.list_ledger_replicas(shard) for shard in shards]
+        self._groups = [layout.rank_ledger_replicas(shard) for shard in shards]
         for replicas in self._groups:
             if replicas not in self._polled_groups:
                 self._polled_groups.append(replicas)
