@@ -1,7 +1,7 @@
 """What changes with dozens of shards and hundreds of processors. All times are virtual."""
 
 from qlease.model.time_units import SECOND
-from qlease.raft.reachability import FIXED_SAMPLE_SIZE, MAX_SUSPECT_COUNT
+from qlease.raft.health.monitor import MAX_SUSPECT_COUNT
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 
@@ -57,4 +57,4 @@ def test_catalog_leader_without_one_of_many_shard_leaders_hands_over_once_with_f
     successor = cluster.find_leader(catalog)
     assert cluster.simulator.get_node(successor).replica.term == term + 1
     (follower,) = set(catalog) - {leader, successor}
-    assert len(cluster.simulator.hosts[follower].sent_counts) <= FIXED_SAMPLE_SIZE + 2 * MAX_SUSPECT_COUNT
+    assert len(cluster.simulator.hosts[follower].sent_counts) <= len(cluster.groups) + 2 * MAX_SUSPECT_COUNT

@@ -4,7 +4,8 @@ from functools import partial
 
 import pytest
 
-from qlease.raft.messages import VoteRequest
+from qlease.model.time_units import MILLISECOND
+from qlease.raft.messages import VoteReply, VoteRequest
 from tests.raft.harness import Group
 
 
@@ -58,3 +59,19 @@ def test_split_vote_is_repeated_before_the_timeout():
         group[name].run(group[name].replica._election.start_vote)
     group.wait_until(group.find_leader, 100)
     assert group.find_leader().replica.term == 3
+
+
+def test_pre_votes_of_different_retries_elect_a_leader():
+    group, leader = start_group()
+    group.crash(leader.name, "e")
+
+    def drop_alternate_replies(sender, _, message):
+        """The pre-votes of `c` and `d` are over 50 ms apart, and only `b` campaigns."""
+        is_in_turn = sender == "cd"[group.now_ns // (100 * MILLISECOND) % 2]
+        is_quiet = group.now_ns % (100 * MILLISECOND) > 50 * MILLISECOND
+        if isinstance(message, VoteRequest):
+            return sender != "b"
+        return isinstance(message, VoteReply) and message.term == 1 and (is_quiet or not is_in_turn)
+
+    group.drop_filter = drop_alternate_replies
+    group.wait_until(group.find_leader, 500)

@@ -14,7 +14,6 @@ from tests.raft.changing_group import ChangingGroup
 from tests.raft.disks import back_up_disks, restore_disk
 from tests.raft.harness import SMALL_LIMITS
 from tests.raft.membership_faults import create_run
-from tests.raft.random_faults import find_safety_violation
 
 
 def start_group(size=3, command_count=3, **options):
@@ -234,6 +233,18 @@ def test_no_acknowledged_command_is_lost_while_members_change(first_seed):
         assert create_run(seed).run().acknowledged
 
 
-def test_majority_that_includes_learners_is_detected(monkeypatch):
+def commit_beside_learners():
+    """Cut the leader and its learners off from the voters. Return whether it still acknowledges a command."""
+    group = start_group()
+    group.change_members(5)
+    group.wait_until(lambda: group["d"].replica.is_voter and group["e"].replica.is_voter)
+    assert group["a"].replica.membership.configuration.learners
+    group.isolate("b", "c")
+    command = group.propose(group["a"])
+    return group.run_until(lambda: command in group.acknowledged, 100)
+
+
+def test_learners_complete_no_majority(monkeypatch):
+    assert not commit_beside_learners()
     monkeypatch.setattr(Replica, "has_quorum", lambda self, names: 2 * len(names) > len(self.voters))
-    assert find_safety_violation(map(create_run, range(300)))
+    assert commit_beside_learners()

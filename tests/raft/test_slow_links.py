@@ -4,7 +4,6 @@ import pytest
 
 from qlease.model.time_units import MILLISECOND
 from qlease.storage.replica_storage import DEFAULT_LIMITS
-from tests.expected_failures import expect_failure
 from tests.raft.harness import Group
 
 
@@ -90,7 +89,6 @@ def test_connections_that_congestion_delays_unequally_cause_no_election(stall_ms
     assert len(group.leaders) == 1
 
 
-@expect_failure("two slow followers of five cannot replace the leader", "command in group.acknowledged")
 def test_leader_with_two_slow_links_hands_over_while_one_of_five_replicas_is_down():
     group = start_group(5)
     group.crash("c")

@@ -3,10 +3,13 @@
 See journal/bugs/late-pairs-under-combined-faults.md.
 """
 
+import pytest
+
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.relay_choice import list_candidates
 from qlease.verify.audit.evidence import AuditReport
 from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.simulator import NetworkFaults
 from tests.expected_failures import expect_failure
 from tests.verify.harness import (
     assert_no_violation,
@@ -15,6 +18,7 @@ from tests.verify.harness import (
     delay_paths,
     list_heralds,
     submit_mirror_program,
+    use_longest_report_interval,
     wait_for_results,
 )
 
@@ -70,6 +74,26 @@ def test_pairs_are_final_in_time_if_restarted_replicas_cannot_send_to_the_worker
     restart_nodes(cluster, list_other_nodes(cluster, workers), downtime_ms=2000)
     partition_for(cluster, 2000, cluster.groups[1], workers, is_one_way=True)
     check_recovery(auditor)
+
+
+@pytest.mark.parametrize(
+    ("faults", "is_leader_paused", "seeds"),
+    [
+        (NetworkFaults(0.3), True, (1, 2, 6, 7)),
+        (NetworkFaults(0.3, 0.5, 0.5, 400 * MILLISECOND), False, (6, 8, 11, 17)),
+    ],
+)
+def test_pairs_are_final_in_time_with_a_bare_majority_and_heavy_loss(monkeypatch, faults, is_leader_paused, seeds):
+    use_longest_report_interval(monkeypatch)
+    for seed in seeds:
+        auditor = start_program(cluster := create_cluster(coordinator_count=5, seed=seed))
+        cluster.simulator.network_faults = faults
+        cluster.simulator.run_for(seed % 10 * 40 * MILLISECOND)
+        for name in cluster.groups[1][not is_leader_paused :][:2]:
+            cluster.simulator.pause_node(name, 2500 * MILLISECOND)
+        cluster.simulator.run_for(2500 * MILLISECOND)
+        cluster.simulator.network_faults = None
+        check_recovery(auditor)
 
 
 @expect_failure("an election takes several round trips", LATE)

@@ -63,7 +63,6 @@ from qlease.protocol.ledger_api import GetWorkerStatus, PlaceProgram
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.ordering import GetChangeCount
 from qlease.raft.service import GetReplicaStatus, ReplicatedService, fail_on_error
-from qlease.raft.timeouts import set_election_timeout
 from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.rpc.requests import Reply
 from qlease.scheduler.performance.network import Network
@@ -165,7 +164,7 @@ class CatalogService(ReplicatedService):
         if (layout := cluster_map.layout) == self._layout:
             return
         self._load_layout(layout)
-        set_election_timeout(self.replica, self._compute_election_timeout_ns())
+        self.replica.election_timeout_ns = self._compute_election_timeout_ns()
         refusal_log = self._standby.refusal_log
         self._standby = Standby(self.replica, self.state, layout, Network(self._model), self._policy)
         self._standby.refusal_log = refusal_log

@@ -44,7 +44,6 @@ from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutGuard,
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.sampling_filter import SamplingFilter
 from qlease.raft.service import ReplicatedService, fail_on_error
-from qlease.raft.timeouts import set_election_timeout
 from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.rpc.requests import Reply
 from qlease.storage.job_queue import NEVER
@@ -153,8 +152,7 @@ class LedgerService(ReplicatedService):
         self._map, self.state.layouts.local = cluster_map, cluster_map.layout
         self.state.layouts.remove_outdated_views()
         timeouts = compute_timeouts(self.state.testbed, self.state.layout.settings)
-        set_election_timeout(self.replica, timeouts.election_ns)
-        self.replica.max_load_grace_ns = timeouts.max_grace_ns
+        self.replica.election_timeout_ns, self.replica.max_load_grace_ns = timeouts.election_ns, timeouts.max_grace_ns
         if self._leases is not None:
             self._propose_map()
 

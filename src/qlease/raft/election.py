@@ -21,6 +21,8 @@ from qlease.storage.superblock import Status
 _MAX_BACKOFF_EXPONENT: Final = 5
 # In election timeouts. Every other replica has had its turn by then.
 _MAX_DEFERRAL_FACTOR: Final = 3
+# A pre-vote counts for this many election timeouts, unless its voter refuses a later retry.
+_GRANT_LIFETIME_FACTOR: Final = 2
 # At a cold start, the preferred leader has this many election timeouts to win once another candidate could.
 _PRIORITY_FACTOR: Final = 5
 # The election timeout divided by this is the step between two ranks.
@@ -48,7 +50,8 @@ class Election:
         self._waiting_pre_votes: dict[str, VoteRequest] = {}
         self._undelivered_grant: tuple[str, VoteRequest] | None = None
         self._delivered_grant: tuple[str, VoteRequest] | None = None
-        self._replied_peers: set[str] = set()
+        # By peer, when it last answered `_request`.
+        self._replied_ns: dict[str, int] = {}
         self._resend_ns = NEVER
         self._failure_count = 0
         # Since when the preferred leader has been the only peer that refuses this replica's pre-vote.
@@ -156,8 +159,6 @@ class Election:
         member, log = self._member, self._member.log
         own_log, candidate_log = log.get_entry_id(log.last_index), (request.last_term, request.last_index)
         if request.is_pre_vote:
-            if request.is_voter:
-                member.campaign_ends_ns[sender] = member.environment.read_clock() + member.election_timeout_ns
             if request.term >= member.term:
                 self.record_departure(sender, self._step_ns)
             self._answer_pre_vote(sender, request, is_leading)
@@ -189,7 +190,9 @@ class Election:
         if reply.election_id != self._request.election_id:
             self._resume_expired_vote(sender, reply)
             return
-        self._replied_peers.add(sender)
+        self._replied_ns[sender] = self._member.environment.read_clock()
+        if self._request.is_pre_vote:
+            self.grants.pop(sender, None)
         if reply.is_granted:
             self.grants[sender] = reply
             if (
@@ -234,13 +237,18 @@ class Election:
         # A retry keeps its ID, so that replies slower than the retry interval still count.
         is_retry = previous is not None and previous.is_pre_vote
         is_blocked = is_retry and member.list_missing_electors(self.grants) == [member.preferred_leader]
-        is_blocked &= member.preferred_leader in self._replied_peers
+        is_blocked &= member.preferred_leader in self._replied_ns
         self._blocked_since_ns = min(self._blocked_since_ns, now_ns) if is_blocked else NEVER
+        # On a lossy network, a majority rarely answers the same retry.
+        oldest_ns = now_ns - _GRANT_LIFETIME_FACTOR * member.election_timeout_ns if is_retry else NEVER
+        replied_ns = {peer: time_ns for peer, time_ns in self._replied_ns.items() if time_ns > oldest_ns}
+        grants = {peer: reply for peer, reply in self.grants.items() if peer in replied_ns}
         self._send_requests(
             previous.election_id if previous and is_retry else member.generate_id(),
             is_pre_vote=True,
             overrides_priority=now_ns - self._blocked_since_ns >= _PRIORITY_FACTOR * member.election_timeout_ns,
         )
+        self.grants, self._replied_ns = grants, replied_ns
         delay_ns = member.heartbeat_interval_ns + self._draw_rank_delay()
         self._deadline_ns = now_ns + (min(delay_ns, _MAX_RETRY_NS) if self._get_rank() == 0 else delay_ns)
         if self._has_enough_grants(self.grants):
@@ -270,18 +278,19 @@ class Election:
             log.commit_index,
             member.get_founding_end(),
         )
-        self.grants, self._replied_peers, self._resend_ns = {}, set(), member.environment.read_clock() + self._step_ns
+        self.grants, self._replied_ns = {}, {}
+        self._resend_ns = member.environment.read_clock() + member.resend_interval_ns
         for peer in member.list_missing_electors(()):
             member.send(peer, self._request)
 
     def _resend_requests(self, now_ns: int) -> int:
-        """Ask the silent peers for their votes again, so that a lost message costs no backoff. Return the next time."""
+        """Ask the silent peers again, so that a lost message costs no backoff. Return the next time."""
         member, request = self._member, self._request
-        if request is None or request.is_pre_vote:
+        if request is None:
             return NEVER
         if now_ns >= self._resend_ns:
-            self._resend_ns = now_ns + self._step_ns
-            for peer in member.list_missing_electors(self._replied_peers):
+            self._resend_ns = now_ns + member.resend_interval_ns
+            for peer in member.list_missing_electors(self._replied_ns):
                 member.send(peer, request)
         return self._resend_ns
 

@@ -3,7 +3,6 @@
 from typing import Final
 
 from qlease.model.time_units import SECOND
-from qlease.raft.link_probe import LinkProber
 from qlease.raft.member import Member
 from qlease.raft.messages import Append, AppendReply, DetachedAppend
 from qlease.raft.replication.detached_replication import DetachedReceiver
@@ -22,24 +21,27 @@ class Follower:
         self.leader = leader
         self.term = term
         self.receiver = TransferReceiver(member, leader, snapshotter)
-        self.prober = LinkProber(member, leader)
         self._member = member
         self._detached_receiver = DetachedReceiver(member, leader, term)
         # The log is known to equal this leader's up to here.
         self._verified_index = 0
         self._acknowledged_index = 0
-        self._generation = self._append_time_ns = 0
-        self._recovery_index = 0
+        self._generation = 0
+        self._recovery_index = self._leader_commit_index = 0
         self._is_reply_due = False
         self._free_bytes = self._disk_check_ns = self._replied_ns = 0
+
+    @property
+    def has_committed_entries(self) -> bool:
+        """Whether the log has every entry that the last append called committed."""
+        return self._verified_index >= self._leader_commit_index
 
     def handle_append(self, append: Append) -> None:
         member, log = self._member, self._member.log
         member.clock.follow_leader(append.log_time_ns)
         if append.founding_members != member.storage.superblock.founding_members:
             member.storage.update_superblock(founding_members=append.founding_members)
-        self.prober.record_append(append)
-        self._generation, self._append_time_ns = append.generation, max(self._append_time_ns, append.log_time_ns)
+        self._generation, self._leader_commit_index = append.generation, append.commit_index
         if append.incarnation == member.incarnation:
             self._recovery_index = self._recovery_index or append.recovery_index
         index = append.previous_index
@@ -122,10 +124,6 @@ class Follower:
             member.transferred_index,
             None if member.log.jobs.is_blocked else self._get_free_bytes(),
             member.storage.disk_id,
-            tuple(peer for peer, end_ns in member.campaign_ends_ns.items() if end_ns > self._replied_ns),
-            self._append_time_ns,
-            # Earlier than the leader does, so that a fault of every disk causes no handover.
-            member.is_bulk_stalled(limit_share=0.5),
         )
         member.send(self.leader, reply)
 

@@ -17,14 +17,8 @@ from qlease.storage.encoding import Entry
 from qlease.storage.job_queue import NEVER
 
 NO_QUORUM: Final = "it cannot reach a majority of voters"
-SLOW_QUORUM: Final = "its commits wait for a slow disk, and a follower reaches a majority without that disk"
 # Durations as multiples of the election timeout.
 _QUORUM_TIMEOUT_FACTOR: Final = 2
-_APPLY_TIMEOUT_FACTOR: Final = 10
-_HANDOVER_STABILITY_FACTOR: Final = 20
-# If the preferred leader keeps the term for less than this, the next handover needs twice as long a stable period.
-_MIN_TENURE_FACTOR: Final = 400
-_MAX_HANDOVER_EXPONENT: Final = 10
 # A leader that fails during a snapshot is replaced this much later, so the grace must leave time for a failover.
 _MIN_GRACE_FACTOR: Final = 1.5
 _MAX_GRACE_FACTOR: Final = 10
@@ -34,13 +28,12 @@ _LONG_COMMAND_FRAGMENT_COUNT: Final = 8
 _HANDOVER_MAX_LAG: Final = 16
 # A leader applies committed entries without its own disk once that lags for the election timeout divided by this.
 _DISK_WAIT_DIVISOR: Final = 3
-# It hands over once the lag is this multiple both of the election timeout and of the time that the commit took.
-_DISK_LAG_FACTOR: Final = 2
 # A loaded leader asks its followers to wait for this multiple of the recent peak of its lateness, which halves in the
 # given number of election timeouts. Replacing it would stop the group for longer than its slow steps do.
 _LATENESS_FACTOR: Final = 4
 _LATENESS_HALF_LIFE_FACTOR: Final = 15
-# Voters that are far behind get detached entries once a commit has waited for the election timeout divided by this.
+# A commit that has waited for the election timeout divided by this is blocked. The voters that lack it then get more
+# heartbeats, and detached entries if they are far behind.
 _COMMIT_WAIT_DIVISOR: Final = 2
 # No commit waits for a learner, so its transfer gets the usual rate divided by this. One that outlasted the log is
 # repeated at twice the rate.
@@ -67,21 +60,12 @@ class Leader:
         # The first entry whose frame shows that the configuration is committed, once it is.
         is_committed = member.membership.configuration.index <= log.commit_index
         self._confirmation_index = self.first_index if is_committed else None
-        self._batch_ns = self._advanced_ns = self._resumed_ns = self._applying_ns = self._stall_end_ns = now_ns
-        self._applied_index = member.applied_index
+        self._batch_ns = self._advanced_ns = self._resumed_ns = self._stall_end_ns = now_ns
         self._successor: PeerProgress | None = None
         self._handover_deadline_ns = NEVER
         self._snapshot_ns: int | None = None
-        # Since when the followers have committed more than this disk holds, and how long that may last.
-        self._disk_lag_start_ns = self._disk_handover_ns = self._disk_failure_ns = NEVER
-        # The first uncommitted index, and since when a follower stores it.
-        self._blocked_index, self._blocked_since_ns = 0, NEVER
-        # The last index that a follower stores, and how long that took.
-        self._stored_index = self._storage_latency_ns = 0
-        self._was_elected_slow = False
-        self._preferred_current_ns = now_ns
-        if now_ns - member.preferred_handover_ns > _MIN_TENURE_FACTOR * member.election_timeout_ns:
-            member.preferred_handover_count = 0
+        # Since when the followers have committed more than this disk holds.
+        self._disk_lag_start_ns = NEVER
         # The first steps of a term are its longest.
         self._lateness_ns = member.election_timeout_ns / 2
         self._replicated_ns = self._due_ns = now_ns
@@ -118,6 +102,11 @@ class Leader:
         lag_ns = member.environment.read_clock() - self._disk_lag_start_ns
         is_disk_slow = lag_ns > member.election_timeout_ns // _DISK_WAIT_DIVISOR or member.log.jobs.is_blocked
         return member.log.commit_index if is_disk_slow else member.log.applicable_index
+
+    @property
+    def commit_wait_ns(self) -> int:
+        """The age of the oldest uncommitted entry."""
+        return self._measure_wait_ns(self._member.log.commit_index)
 
     def handle_reply(self, sender: str, reply: AppendReply | TransferReply | DetachedReply) -> None:
         progress, now_ns = self._progress.get(sender), self._member.environment.read_clock()
@@ -166,7 +155,12 @@ class Leader:
             self._append_batch(now_ns)
         due_ns = self._batch_ns if self._has_batch() else NEVER
         grace_ns, load_grace_ns, is_transfer_active = self._compute_grace(), self.load_grace_ns, False
+        member = self._member
+        is_blocked = self.commit_wait_ns > member.election_timeout_ns // _COMMIT_WAIT_DIVISOR
         for progress in self._progress.values():
+            if is_blocked and progress.match_index <= member.log.commit_index:
+                progress.hasten_heartbeat()
+                due_ns = min(due_ns, now_ns + member.resend_interval_ns)
             pause_ns = self._compute_transfer_pause(progress, now_ns) if progress.transfer else 0
             due_ns = min(due_ns, progress.advance(now_ns, grace_ns, load_grace_ns, pause_ns))
             if progress.detached_sender is not None or progress.is_far_behind():
@@ -193,26 +187,19 @@ class Leader:
         self._snapshot_ns = None
 
     def find_resignation_reason(self, now_ns: int) -> str | None:
-        """Return why this replica can no longer lead, if so."""
+        """Return why this replica has no majority that can commit, if so."""
         member, log, timeout_ns = self._member, self._member.log, self._member.election_timeout_ns
         if now_ns - self._advanced_ns > timeout_ns // 2:
             # This process was stalled, so replies may be waiting in its inbox.
             self._resumed_ns = now_ns
         self._advanced_ns = now_ns
-        if member.applied_index != self._applied_index or member.applied_index == log.commit_index:
-            self._applied_index, self._applying_ns = member.applied_index, now_ns
+        is_disk_lagging = log.durable_index < log.commit_index
+        self._disk_lag_start_ns = min(self._disk_lag_start_ns, now_ns) if is_disk_lagging else NEVER
         if member.applier.fragment_count >= _LONG_COMMAND_FRAGMENT_COUNT:
             # The followers stall on this command after the leader has.
             self._stall_end_ns = now_ns + _MAX_GRACE_FACTOR * timeout_ns
-        self._measure_disk_lag(now_ns)
-        if now_ns - self._disk_failure_ns > timeout_ns or (
-            log.jobs.is_blocked and not member.has_quorum(self._list_storing_followers(now_ns))
-        ):
+        if log.jobs.is_blocked and not member.has_quorum(self._list_storing_followers(now_ns)):
             return "its disk rejects writes"
-        if self._has_faster_majority(now_ns):
-            return SLOW_QUORUM
-        if now_ns - max(self._applying_ns, self._resumed_ns) > _APPLY_TIMEOUT_FACTOR * timeout_ns:
-            return "its disk is too slow to apply committed entries"
         oldest_ns = now_ns - _QUORUM_TIMEOUT_FACTOR * timeout_ns - member.compute_stall_grace_ns()
         if max(self._resumed_ns, self._stall_end_ns) >= oldest_ns:
             return None
@@ -231,32 +218,14 @@ class Leader:
 
     def advance_handover(self, now_ns: int) -> bool:
         """Drain the log to the successor. Return True once it has been told to take over."""
-        member, preferred = self._member, self._progress.get(self._member.preferred_leader or "")
-        is_disk_failing = member.log.jobs.is_blocked or member.is_bulk_stalled()
-        if self._successor is None and (now_ns >= self._disk_handover_ns or is_disk_failing):
-            if self.request_handover(now_ns):
-                self._disk_handover_ns = now_ns + _DISK_LAG_FACTOR * member.election_timeout_ns
-        elif self._successor is None and preferred is not None and not member.is_preference_suspended:
-            if preferred.match_index >= member.log.commit_index and self._has_fast_link(preferred, now_ns):
-                self._preferred_current_ns = now_ns
-            # As leader, a replica whose disk or link stays behind the commits would hand over again.
-            if not self._is_caught_up(preferred) or now_ns - self._preferred_current_ns > member.election_timeout_ns:
-                preferred.stable_since_ns = now_ns
-            stable_ns = preferred.contact_ns - preferred.stable_since_ns
-            exponent = min(member.preferred_handover_count, _MAX_HANDOVER_EXPONENT)
-            if stable_ns >= _HANDOVER_STABILITY_FACTOR * member.election_timeout_ns << exponent:
-                self._start_handover(preferred, now_ns)
-        successor = self._successor
+        member, successor = self._member, self._successor
         if successor is None:
             return False
         if successor.is_counted and successor.match_index == member.applied_index == member.log.last_index:
             member.send(successor.peer, TimeoutNow(member.term))
-            if successor is preferred:
-                member.preferred_handover_count += 1
-                member.preferred_handover_ns = now_ns
             return True
         if now_ns >= self._handover_deadline_ns:
-            self._successor, self._handover_deadline_ns, successor.stable_since_ns = None, NEVER, now_ns
+            self._successor, self._handover_deadline_ns = None, NEVER
         return False
 
     def _is_changing_members(self) -> bool:
@@ -305,7 +274,7 @@ class Leader:
         start_index = commit_index if sender is None else sender.start_index
         holders = [item.peer for item in self._progress.values() if item.is_counted and item.match_index > start_index]
         is_storing = progress.is_counted and now_ns - progress.contact_ns < member.election_timeout_ns
-        is_blocked = self._measure_wait_ns(commit_index) > member.election_timeout_ns // _COMMIT_WAIT_DIVISOR
+        is_blocked = self.commit_wait_ns > member.election_timeout_ns // _COMMIT_WAIT_DIVISOR
         if member.log.durable_index > start_index:
             holders.append(member.name)
         if progress.match_index >= commit_index or member.has_quorum(holders):
@@ -313,47 +282,6 @@ class Leader:
         elif sender is None and is_storing and is_blocked and progress.peer in member.voters:
             progress.detached_sender = DetachedSender(member, progress.peer)
         return NEVER if progress.detached_sender is None else progress.detached_sender.advance(now_ns)
-
-    def _measure_disk_lag(self, now_ns: int) -> None:
-        """Compare this disk with the followers' disks, so that equally slow ones cause no handover."""
-        member, log = self._member, self._member.log
-        self._disk_failure_ns = min(self._disk_failure_ns, now_ns) if log.jobs.is_blocked else NEVER
-        if log.durable_index >= log.commit_index:
-            self._disk_lag_start_ns = self._disk_handover_ns = NEVER
-        elif self._disk_lag_start_ns == NEVER:
-            commit_ns = self._measure_wait_ns(log.durable_index)
-            self._disk_lag_start_ns = now_ns
-            self._disk_handover_ns = now_ns + _DISK_LAG_FACTOR * max(commit_ns, member.election_timeout_ns)
-
-    def _has_faster_majority(self, now_ns: int) -> bool:
-        """Return whether an entry waits for a slow disk, while followers that store it could elect another leader.
-
-        A handover would need that commit. A leader whose first entry waited stays, so that no replicas take turns.
-        """
-        member, log, index = self._member, self._member.log, self._member.log.commit_index + 1
-        holders = [item for item in self._progress.values() if item.is_counted and item.match_index >= index]
-        if not holders:
-            return False
-        if (stored_index := max(item.match_index for item in holders)) != self._stored_index:
-            # Only a newly stored entry shows a follower's latency. Older ones have also waited for the slow disk.
-            self._stored_index, self._storage_latency_ns = stored_index, self._measure_wait_ns(stored_index - 1)
-        if index != self._blocked_index:
-            self._blocked_index, self._blocked_since_ns = index, now_ns
-        max_wait_ns = _DISK_LAG_FACTOR * max(self._storage_latency_ns, member.election_timeout_ns)
-        if now_ns - self._blocked_since_ns < max_wait_ns:
-            return False
-        self._was_elected_slow |= index <= self.first_index
-        names, reached_names = {item.peer for item in holders}, {member.name}
-        if log.durable_index >= index:
-            names.add(member.name)
-            # A follower that still answers probes its peers because its appends are late. `LinkProber` judges that.
-            reached_names |= {peer for peer, item in self._progress.items() if now_ns - item.contact_ns < max_wait_ns}
-        has_majority = any(member.has_quorum(names | ({*item.campaigners} - reached_names)) for item in holders)
-        return has_majority and not self._was_elected_slow
-
-    def _has_fast_link(self, progress: PeerProgress, now_ns: int) -> bool:
-        was_slow = now_ns < self._member.slow_link_ends_ns.get(progress.peer, 0)
-        return not was_slow and progress.round_trip_ns <= self._member.election_timeout_ns
 
     def _measure_wait_ns(self, stored_index: int) -> int:
         """Return the age of the oldest entry in memory that a replica with `stored_index` lacks."""
@@ -365,7 +293,7 @@ class Leader:
     def _start_handover(self, successor: PeerProgress, now_ns: int) -> bool:
         member = self._member
         is_reachable = now_ns - successor.contact_ns < 2 * member.heartbeat_interval_ns
-        is_reachable &= successor.free_disk_bytes is not None and not successor.is_bulk_stalled
+        is_reachable &= successor.free_disk_bytes is not None
         is_reachable &= successor.peer in member.voters
         if not (successor.is_counted and is_reachable and self._is_caught_up(successor)) or self.proposals.split_offset:
             return False

@@ -8,18 +8,18 @@ import msgspec
 from qlease.protocol.copies import NO_ENTRY, DiskCopy, EntryId, merge_commits
 from qlease.protocol.node import Environment, Kind, encode_payload
 from qlease.protocol.quorum import is_majority, proves_complete
+from qlease.raft.health.stalls import StallHistory
 from qlease.raft.log_clock import LogClock
 from qlease.raft.membership import Membership
 from qlease.raft.messages import AppendReply, BeginHistory, Message, VoteReply, VoteRequest
 from qlease.raft.replication.apply_cost import ApplyCost
-from qlease.raft.stalls import StallHistory
 from qlease.raft.state_machine import Applier, StateMachine
 from qlease.storage.job_queue import NEVER
 from qlease.storage.replica_storage import Storage
 from qlease.storage.superblock import NO_HISTORY, Status
 
 # In election timeouts. Records that await the disk reach their limit only after several times as long.
-_BULK_STALL_FACTOR: Final = 20
+BULK_STALL_FACTOR: Final = 20
 
 
 class Member:
@@ -37,10 +37,7 @@ class Member:
         self.environment = environment
         self.name = environment.name
         self.membership = Membership(storage, members, preferred_leader)
-        # While set, this replica does not return leadership to `preferred_leader`.
-        self.is_preference_suspended = False
         self.election_timeout_ns = election_timeout_ns
-        self.heartbeat_interval_ns = election_timeout_ns // 5
         # A service that cannot wait long for a new leader lowers this, and its leader is replaced in a slow snapshot.
         self.max_snapshot_grace_ns = NEVER
         # The most by which a leader whose steps are slow may extend its followers' election timeout.
@@ -54,17 +51,19 @@ class Member:
         self.incarnation = self.generate_id()
         # Transfers have stored the rows up to this version.
         self.transferred_index = 0
-        # By voter: until when its last pre-vote request or probe shows that it needs another leader.
-        self.campaign_ends_ns: dict[str, int] = {}
-        # How often a term ended with a slow leader or link, and until when each such leader is not preferred.
-        self.slow_link_count = 0
-        self.slow_link_ends_ns: dict[str, int] = {}
-        # The consecutive handovers to `preferred_leader` that did not last, and the time of the latest.
-        self.preferred_handover_count = self.preferred_handover_ns = 0
         self.stalls = StallHistory(election_timeout_ns)
         self._has_recovered = False
         if storage.is_current:
             self._become_voter()
+
+    @property
+    def heartbeat_interval_ns(self) -> int:
+        return self.election_timeout_ns // 5
+
+    @property
+    def resend_interval_ns(self) -> int:
+        """The time between two copies of a message for which an election or a commit waits."""
+        return self.election_timeout_ns // 15
 
     @property
     def term(self) -> int:
@@ -97,10 +96,10 @@ class Member:
         """Whether nothing ties the replica to a history: no data and no right to vote."""
         return not (self._has_recovered or self._has_data())
 
-    def is_bulk_stalled(self, limit_share: float = 1.0) -> bool:
+    def is_bulk_stalled(self) -> bool:
         """Return whether writes of records or snapshots have been failing or hanging, even if the log's succeed."""
         wait_ns = self.environment.read_clock() - self.storage.bulk_jobs.waiting_since_ns
-        return wait_ns > limit_share * _BULK_STALL_FACTOR * self.election_timeout_ns
+        return wait_ns > BULK_STALL_FACTOR * self.election_timeout_ns
 
     def may_vote(self) -> bool:
         """Return whether this replica's votes and acknowledgements count toward a majority."""

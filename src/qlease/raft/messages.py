@@ -63,8 +63,6 @@ class Append(Message, frozen=True, tag=2):
     incarnation: int
     recovery_index: int
     grace_ns: int
-    round_trip_ns: int = 0
-    is_follower_heard: bool = True
     founding_members: tuple[str, ...] = ()
 
 
@@ -84,11 +82,6 @@ class AppendReply(Message, frozen=True, tag=3):
     # None if the disk rejects writes, which makes the replica a failed one.
     free_disk_bytes: int | None = None
     disk_id: int | None = None
-    # The voters that have recently sent this follower a pre-vote or a probe: they reach it, but not the leader.
-    campaigners: tuple[str, ...] = ()
-    # The `log_time_ns` of the latest append.
-    append_time_ns: int = 0
-    is_bulk_stalled: bool = False
 
 
 class TimeoutNow(Message, frozen=True, tag=4):
@@ -161,15 +154,42 @@ class LogExtension(Message, frozen=True, tag=12):
     run: EntryRun
 
 
-class Probe(Message, frozen=True, tag=13):
-    """From a follower that finds its leader slow or unreachable. Only one that finds it slow replies."""
+class Health(msgspec.Struct, frozen=True, array_like=True):
+    """What one replica measures. A duration of `NEVER` stands for a failure."""
 
-    deadline_ns: int
+    # Whether it follows the leader closely enough to serve at once.
+    is_candidate: bool = True
+    # The time that it takes to store an entry as a voter.
+    write_ns: int = 0
+    # For how long its disk has been behind the commits.
+    storage_lag_ns: int = 0
+    # The length of the stalls that its process keeps having.
+    stall_ns: int = 0
+    # By voter, the round trip of a query.
+    delays_ns: dict[str, int] = {}
+    # By dependency of the service that is under suspicion, whether it has answered this replica.
+    probed_nodes: dict[str, bool] = {}
+    # The leaders that it has recently replaced because of slow commits.
+    slow_leaders: list[str] = []
+
+
+class HealthQuery(Message, frozen=True, tag=13):
+    """With `is_requesting`, the receiver joins the survey. `padding` tests the sender's bandwidth."""
+
+    sent_ns: int
+    is_requesting: bool
     padding: bytes
 
 
-class ProbeReply(Message, frozen=True, tag=14):
-    deadline_ns: int
+class HealthReply(Message, frozen=True, tag=14):
+    """`sent_ns` is that of the query."""
+
+    sent_ns: int
+    health: Health
+
+
+class TransferRequest(Message, frozen=True, tag=20):
+    """From the follower that should lead."""
 
 
 class RecoveryStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -255,8 +275,9 @@ _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | DetachedAppend
     | DetachedReply
     | LogExtension
-    | Probe
-    | ProbeReply
+    | HealthQuery
+    | HealthReply
+    | TransferRequest
     | RecoveryQuery
     | RecoveryReport
     | MergeRequest

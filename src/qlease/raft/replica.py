@@ -10,6 +10,7 @@ from qlease.protocol.quorum import MembershipStatus
 from qlease.raft import messages
 from qlease.raft.election import Election
 from qlease.raft.follower import Follower
+from qlease.raft.health.monitor import HealthMonitor
 from qlease.raft.leader import NO_QUORUM, Leader
 from qlease.raft.log_clock import subtract_age
 from qlease.raft.member import Member
@@ -60,6 +61,7 @@ class Replica(Member):
         # The elapsed time of applying entries, since the start of the process.
         self.apply_time_ns = 0
         self._election = Election(self)
+        self.health = HealthMonitor(self, self._election.start_vote)
         self._snapshotter = Snapshotter(self)
         self._repairer = RowRepairer(self)
         self.recovery = Recovery(self, lambda: self._leave_role("a forced recovery has begun"))
@@ -170,10 +172,8 @@ class Replica(Member):
             if isinstance(message, messages.VoteRequest | messages.Append):
                 self.send(sender, messages.MemberRemoved(self.term, self.log.get_entry_id(self.log.commit_index)))
             return
-        if self._follower is not None and sender == self._follower.leader:
-            self._follower.prober.record_bytes(len(payload))
         if isinstance(message, _LeaderMessage):
-            self._handle_leader_message(sender, message)
+            self._handle_leader_message(sender, message, len(payload))
         elif isinstance(message, messages.VoteRequest):
             if message.term > self.term and not message.is_pre_vote:
                 self._leave_role("a later term has started")
@@ -190,13 +190,18 @@ class Replica(Member):
         elif isinstance(message, messages.LogExtension):
             if self._election.is_campaigning():
                 self._election.extender.received_runs.append(message.run)
+        elif isinstance(message, messages.HealthQuery):
+            self.health.handle_query(sender, message)
+        elif isinstance(message, messages.HealthReply):
+            self.health.handle_reply(sender, message)
         elif message.term > self.term:
             self._leave_role("a later term has started")
             self.log.save_vote(Vote(message.term))
         elif isinstance(message, messages.VoteReply):
             self._election.handle_reply(sender, message)
-        elif isinstance(message, messages.Probe | messages.ProbeReply):
-            self._handle_probe_message(sender, message)
+        elif isinstance(message, messages.TransferRequest):
+            if message.term == self.term:
+                self.transfer_leadership(sender)
         elif self._leader and message.term == self.term:
             assert isinstance(message, messages.AppendReply | messages.TransferReply | messages.DetachedReply)
             self._leader.handle_reply(sender, message)
@@ -206,6 +211,7 @@ class Replica(Member):
         if self._follower is not None and peer == self._follower.leader == self.leader:
             self._election.repeat_leader_contact()
             self._follower.confirm_contact()
+            self.health.record_partial_message(peer)
 
     def handle_disconnection(self, peer: str) -> None:
         """Take a hint that the process of `peer` has ended. If it is wrong, the others refuse the pre-vote."""
@@ -223,6 +229,7 @@ class Replica(Member):
             return self._due_ns
         if self._leader is not None:
             self._advance_leader(self._leader, now_ns)
+        due_ns = min(due_ns, self._advance_health(now_ns))
         if self._leader is None:
             due_ns = min(due_ns, self._advance_election(now_ns))
             if self.leader == self.name:
@@ -237,7 +244,6 @@ class Replica(Member):
             due_ns = now_ns
         due_ns = min(due_ns, self._advance_deltas(now_ns))
         if self._follower is not None and self._follower.term != self.term:
-            self._follower.prober.end_term()
             self._follower = None
         if self._follower is not None:
             self._follower.advance()
@@ -268,7 +274,7 @@ class Replica(Member):
         elif proposal.on_abort is not None:
             proposal.on_abort()
 
-    def _handle_leader_message(self, sender: str, message: _LeaderMessage) -> None:
+    def _handle_leader_message(self, sender: str, message: _LeaderMessage, byte_count: int) -> None:
         if message.term < self.term:
             self.send(sender, messages.AppendReply(self.term, self.incarnation, False, 0, 0, 0, None))
             return
@@ -282,8 +288,9 @@ class Replica(Member):
             # An earlier incarnation may have voted in this term, so the vote counts as spent.
             self.log.save_vote(Vote(message.term, sender))
         if isinstance(message, messages.Append):
-            self._election.record_leader_contact(sender, self._follower.prober.limit_grace(message))
+            self._election.record_leader_contact(sender, message.grace_ns)
             self._follower.handle_append(message)
+            self.health.record_append(message, byte_count)
         elif isinstance(message, messages.TransferChunk):
             self._follower.receiver.handle_chunk(message)
             self.handle_partial_message(sender)
@@ -293,18 +300,7 @@ class Replica(Member):
         elif self.is_voter:
             self._election.start_vote()
 
-    def _handle_probe_message(self, sender: str, message: messages.Probe | messages.ProbeReply) -> None:
-        if self._follower is None or not message.term == self._follower.term == self.term:
-            return
-        if isinstance(message, messages.Probe):
-            self._follower.prober.handle_probe(sender, message)
-        elif self._follower.prober.handle_reply(sender, message):
-            _logger.info("%s campaigns, because the link of %s is slow", self.name, self._follower.leader)
-            self._election.start_vote()
-
     def _leave_role(self, reason: str, follower: Follower | None = None) -> None:
-        if self._follower is not None:
-            self._follower.prober.end_term()
         leader, self._leader, self._follower = self._leader, None, follower
         if leader is not None:
             _logger.info("%s stops leading term %d: %s", self.name, self.term, reason)
@@ -323,6 +319,15 @@ class Replica(Member):
                 self._election.campaign_now()
         elif leader.advance_handover(now_ns):
             self._leave_role("it has handed over")
+
+    def _advance_health(self, now_ns: int) -> int:
+        if self._leader is not None:
+            return self.health.advance(now_ns, self.name, False, self._leader.commit_wait_ns)
+        if (follower := self._follower) is None or follower.term != self.term:
+            return self.health.advance(now_ns, None, False, 0)
+        is_applied = not self.is_replaying or (self._deltas is not None and self._deltas.is_waiting(now_ns))
+        is_current = follower.has_committed_entries and is_applied and not self._election.is_campaigning()
+        return self.health.advance(now_ns, follower.leader, is_current, 0)
 
     def _advance_election(self, now_ns: int) -> int:
         if not self._election.has_won():

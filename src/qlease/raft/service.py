@@ -13,8 +13,8 @@ from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.outage import StorageStatus
 from qlease.protocol.quorum import MembershipStatus
+from qlease.raft.health.reachability import ReachabilityMonitor
 from qlease.raft.messages import RecoveryOrder
-from qlease.raft.reachability import CountReachable, ReachabilityMonitor
 from qlease.raft.replica import DEFAULT_BATCH_INTERVAL_NS, DEFAULT_ELECTION_TIMEOUT_NS, Replica
 from qlease.raft.state_machine import StateMachine
 from qlease.runtime.map_follower import MapFollower
@@ -103,7 +103,6 @@ class ReplicatedService:
             | GetRecoveryStatus
             | RecoveryOrder
             | DeclareLost
-            | CountReachable
         )
         self._reachability = ReachabilityMonitor(self.replica, self)
         self._leading_term: int | None = None
@@ -228,8 +227,6 @@ class ReplicatedService:
             reply.send(None)
         elif isinstance(request, TransferLeadership):
             reply.send(replica.transfer_leadership())
-        elif isinstance(request, CountReachable):
-            self._reachability.count_reachable(request.nodes, reply.send)
         elif not replica.is_leader:
             self.redirect(reply)
         elif isinstance(request, GetCommittedPosition):

@@ -28,6 +28,7 @@ class JobQueue:
         self.is_blocked = False
         # Since when jobs have waited without any of them succeeding.
         self.waiting_since_ns = NEVER
+        self._last_wait_ns = self._finished_ns = 0
         self._executor = executor
         self._jobs: deque[tuple[Callable[[], Any], Callable[[Any], None] | None]] = deque()
         self._is_running = False
@@ -44,6 +45,11 @@ class JobQueue:
     def has_finished_job(self) -> bool:
         """Whether `advance` has a completion to process."""
         return self._is_finished
+
+    def measure_latency_ns(self, now_ns: int) -> int:
+        """Return the wait of the present job, or a longer one of the last, which counts for as long as it took."""
+        last_wait_ns = self._last_wait_ns if self._jobs or now_ns - self._finished_ns < self._last_wait_ns else 0
+        return NEVER if self.is_blocked else max(now_ns - self.waiting_since_ns, last_wait_ns)
 
     def submit(self, job: Callable[[], Result], on_done: Callable[[Result], None] | None = None) -> None:
         self._jobs.append((job, on_done))
@@ -85,7 +91,8 @@ class JobQueue:
             return
         if self._error is not None:
             raise self._error
-        self.is_blocked, self.waiting_since_ns = False, NEVER
+        self._last_wait_ns = 0 if self.is_blocked else max(now_ns - self.waiting_since_ns, 0)
+        self.is_blocked, self.waiting_since_ns, self._finished_ns = False, NEVER, now_ns
         _, on_done = self._jobs.popleft()
         result, self._result = self._result, None
         if on_done is not None:

@@ -18,16 +18,13 @@ class PeerProgress:
     def __init__(self, member: Member, snapshotter: Snapshotter, peer: str, now_ns: int) -> None:
         self.peer = peer
         self.incarnation = 0
-        # Whether its acknowledgements count toward a quorum, and since when they have arrived without a gap.
+        # Whether its acknowledgements count toward a quorum.
         self.is_counted = False
-        self.stable_since_ns = self.contact_ns = now_ns
+        self.contact_ns = now_ns
         self.match_index = 0
         self.applied_index = 0
         self.recovery_index = 0
         self.free_disk_bytes: int | None = None
-        self.is_bulk_stalled = False
-        self.campaigners: tuple[str, ...] = ()
-        self.round_trip_ns = self._append_time_ns = 0
         self.disk_id: int | None = None
         self.transfer: TransferSender | None = None
         self.finished_transfer_count = 0
@@ -40,7 +37,7 @@ class PeerProgress:
         self._transferred_index = 0
         self._generation = 0
         self._grace_ns = self._load_grace_ns = 0
-        self._heartbeat_ns = now_ns
+        self._heartbeat_ns = self._append_ns = now_ns
 
     def handle_reply(self, reply: AppendReply, now_ns: int) -> None:
         log = self._member.log
@@ -50,14 +47,8 @@ class PeerProgress:
             self.detached_sender = None
             # The next entry is certainly proposed after this incarnation started.
             self.recovery_index = 0 if reply.is_voter else log.last_index + 1
-        if not self.is_counted or now_ns - self.contact_ns > self._member.election_timeout_ns:
-            self.stable_since_ns = now_ns
         self.contact_ns, self.free_disk_bytes, self.disk_id = now_ns, reply.free_disk_bytes, reply.disk_id
         self.is_counted |= reply.is_voter
-        self.campaigners, self.is_bulk_stalled = reply.campaigners, reply.is_bulk_stalled
-        if reply.append_time_ns > self._append_time_ns:
-            self._append_time_ns = reply.append_time_ns
-            self.round_trip_ns = self._member.clock.read_leader_time() - reply.append_time_ns
         self.applied_index = max(self.applied_index, reply.applied_index)
         self._transferred_index = max(self._transferred_index, reply.transferred_index)
         self.match_index = max(self.match_index, reply.match_index)
@@ -84,6 +75,10 @@ class PeerProgress:
             self.detached_index = max(self.detached_index, reply.stored_index)
             if self.detached_sender is not None:
                 self.detached_sender.handle_reply(reply)
+
+    def hasten_heartbeat(self) -> None:
+        """Find a lost append or reply sooner, because a commit waits for this peer."""
+        self._heartbeat_ns = min(self._heartbeat_ns, self._append_ns + self._member.resend_interval_ns)
 
     def is_far_behind(self) -> bool:
         """Return whether the peer needs a snapshot, or more than a window of entries, to reach the commit index."""
@@ -146,11 +141,10 @@ class PeerProgress:
             self.incarnation,
             self.recovery_index,
             max(self._grace_ns, self._load_grace_ns),
-            self.round_trip_ns,
-            now_ns - self.contact_ns < member.election_timeout_ns + self._load_grace_ns,
             member.membership.founding_members,
         )
         member.send(self.peer, append)
+        self._append_ns = now_ns
         self._heartbeat_ns = (
             now_ns + member.heartbeat_interval_ns + min(self._load_grace_ns // 4, member.heartbeat_interval_ns * 5 // 6)
         )
