@@ -212,3 +212,14 @@ def test_link_is_down_only_if_an_end_cannot_reach_the_controller(peer, down_link
     assert get_host_name(cluster, 1) == "worker-2"
     assert (catalog.leader.workers.down_links, catalog.leader.workers.down_processors) == (down_links, set())
     assert job.is_done == (not down_links)
+
+
+def test_worker_is_heard_although_a_status_of_its_earlier_process_arrived_last():
+    cluster = CatalogCluster()
+    worker = cluster.layout.processor_workers[cluster.submit_program().placement.processors[0]]
+    for incarnation in (3, 2):
+        cluster.worker_fields[worker] = {"incarnation": incarnation}
+        cluster.run_for(0.5)
+    cluster.worker_fields[worker] = {"incarnation": 3, "unreachable_workers": [worker]}
+    cluster.run_for(6)
+    assert [item.index for item in cluster.get_status().workers if item.is_down] == [worker]

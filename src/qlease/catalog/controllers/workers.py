@@ -239,13 +239,17 @@ class WorkerMonitor:
         if isinstance(result, WorkerStatus):
             now_ns = self._environment.read_clock()
             self._record_status(worker, result, now_ns)
-            self._answered_at_ns[worker] = self._observations[worker].updated_at_ns = now_ns
+            self._answered_at_ns[worker] = now_ns
+            if self._observations[worker].status.incarnation == result.incarnation:
+                self._observations[worker].updated_at_ns = now_ns
 
     def _record_status(self, worker: int, status: WorkerStatus, received_at_ns: int) -> None:
         """Shards hold statuses of different ages, so only one that is newer than the last counts."""
         observation = self._observations.get(worker)
         previous = observation.status if observation else None
-        previous_incarnation = observation.previous_incarnation if observation else None
+        # Two incarnations can arrive in either order, so the one that counts as earlier returns if the other is silent.
+        is_fresh = observation is not None and observation.updated_at_ns >= self._get_oldest_fresh_ns()
+        previous_incarnation = observation.previous_incarnation if observation and is_fresh else None
         if previous is not None and status.incarnation != previous.incarnation:
             if status.incarnation == previous_incarnation:
                 return
