@@ -131,16 +131,14 @@ class Recorder:
         self.write_event(kind="header", version=RECORD_VERSION, testbed=testbed, urls=self.urls, users=users)
         return users, testbed
 
-    async def submit_job(self, name, user, key, submission):
+    async def submit_job(self, name, user, key, submission, path="/v1/programs"):
         """Retry until the outcome is known, and return the last event. Without `key`, only a 503 provides one."""
         is_outcome_unknown = False
         is_first_attempt = bool(key) and self.generator.random() < FIRST_ATTEMPT_PROBABILITY
         while True:
             timeout_s = self.generator.choice(SUBMIT_TIMEOUTS_S) if key else READ_TIMEOUT_S
             options = {"key": key, "is_first_attempt": is_first_attempt, "timeout_s": timeout_s}
-            event = await self.send_request(
-                "submit", user, "/v1/programs", job=name, method="POST", body=submission, **options
-            )
+            event = await self.send_request("submit", user, path, job=name, method="POST", body=submission, **options)
             is_first_attempt = False
             is_outcome_unknown |= event["status"] in (None, 503)
             if not key and event["status"] == 503:

@@ -37,7 +37,8 @@ from tests.promises.recorder import Recorder
 RECOVERY_TIMEOUT_S = 120
 REPAIR_AFTER_S = 15
 MAX_SHARD_COUNT = 4
-CHANGES = ("coordinators", "shards", "workers", "services", "settings", "testbed", "remove_host", "repair", "upgrade")
+CHANGES = ("coordinators", "shards", "workers", "services", "settings", "testbed", "upgrade", "abort")
+CHANGES += ("remove_host", "remove_worker_host", "repair", "lost_host")
 HOST_FAULTS = ("kill", "reboot", "pause", "partition", "one-way partition", "empty disk", "old disk")
 FAULTS = (*HOST_FAULTS, "kill leader", "cluster kill", "power failure")
 
@@ -190,6 +191,40 @@ class Campaign:
         self.add_host(hosts.index(host))
         return lambda: self.remove_host(host)
 
+    def prepare_remove_worker_host(self):
+        config = self.deployment.open_plan().config
+        host = config.addresses[self.random.choice(config.layout.list_workers())].host
+        self.add_host(None)
+        return self.prepare_workers() if host in self.list_coordinator_hosts() else lambda: self.remove_host(host)
+
+    def prepare_abort(self):
+        """The abort is refused if it comes too late. The change then finishes."""
+        layout, plan = self.deployment.open_plan().layout, ("--data-dir", self.deployment.plan_directory)
+        counts = ("--shards", min(layout.shard_count + 1, MAX_SHARD_COUNT), "--relays", 3 - layout.relay_count)
+
+        def abort_change():
+            self.deployment.run_command("cluster", "resize", *counts, "--timeout", 0, *plan)
+            self.log(f"  abort: {self.deployment.run_command('cluster', 'resize', '--abort', *plan)}")
+
+        return abort_change
+
+    def prepare_lost_host(self):
+        """After a power failure, one coordinator's host does not return."""
+        deployment, host = self.deployment, self.random.choice(hosts := self.list_coordinator_hosts())
+        self.add_host(hosts.index(host))
+        self.log(f"  power failure, after which {host} is lost")
+        live_hosts, started_at = sorted(deployment.supervisors.keys() - {host}), time.time()
+        deployment.kill_hosts(list(deployment.supervisors))
+        deployment.remove_voter_records()
+        deployment.start_hosts(live_hosts)
+        self.dead_hosts.add(host)
+
+        def remove_lost_host():
+            self.run_command("remove-host", host, "--lost", "--timeout", RECOVERY_TIMEOUT_S)
+            self.outages.append((started_at, time.time()))
+
+        return remove_lost_host
+
     def prepare_repair(self):
         """The fault may be a second failure. The replaced host then returns with its disk."""
         host = self.random.choice(hosts := self.list_coordinator_hosts())
@@ -222,7 +257,7 @@ class Campaign:
     def find_leader(self):
         cluster = self.deployment.open_plan()
         statuses = cluster.query_replicas(cluster.layout.list_replicas())
-        names = sorted(name for name, status in statuses.items() if status.is_leader) or sorted(statuses)
+        names = sorted(name for name, status in statuses.items() if status.is_leader) or cluster.layout.list_replicas()
         return (name := self.random.choice(names)), cluster.config.addresses[name].host
 
     def inject_fault(self, fault):

@@ -16,11 +16,15 @@ MAX_STORED_MIB = 1
 STORED_BYTES_TOLERANCE = 100_000
 USER_OPTIONS = {
     "reader": {},
+    "batcher": {},
     "active-quota": {"max_active_programs": MAX_ACTIVE_PROGRAMS},
     "stored-quota": {"max_stored_mib": MAX_STORED_MIB},
 }
 # The last heralds of a failed worker can be listed after the program's end.
-UNSTABLE_FIELDS = ("heralded_pair_count",)
+UNSTABLE_FIELDS = ("heralded_pair_count", "programs")
+BATCH_SOURCE = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; creg c[2]; {gate} cx q[0], q[1]; measure q -> c;'
+BATCH_SIZE = 5
+BATCH_COUNTS = [{str(index % 2) * 2: 4} for index in range(BATCH_SIZE)]
 
 
 class StorageRecorder(Recorder):
@@ -34,6 +38,7 @@ class StorageRecorder(Recorder):
             event = await self.send_request("setup", "admin", "/v1/users", method="POST", body={"name": user} | options)
             self.tokens[user] = event["body"]["token"]
         steps = [(self.create_program, "reader", 1), (self.fill_storage, "stored-quota", 0.5)]
+        steps += [(self.create_batch, "batcher", 2), (self.use_program, "batcher", 0.5)]
         steps += [(self.use_program, "reader", 0.2)] * 3 + [(self.create_program, "active-quota", 0.3)] * 4
         await asyncio.gather(*(self.repeat_step(*step) for step in steps))
         for user, jobs in self.finished_jobs.items():
@@ -41,21 +46,33 @@ class StorageRecorder(Recorder):
             for job in jobs:
                 await self.read_program(user, job, self.retry_request)
                 await self.resubmit_program(user, job, self.retry_request)
-        for job in self.finished_jobs["stored-quota"]:
-            await self.delete_program("stored-quota", job)
-        await self.retry_request("final usage", "stored-quota", "/v1/storage")
+        for user in ("stored-quota", "batcher"):
+            for job in self.finished_jobs[user]:
+                await self.delete_program(user, job)
+            await self.retry_request("final usage", user, "/v1/storage")
 
     async def repeat_step(self, step, user, interval_s):
         while not self.is_stopping:
             await step(user)
             await asyncio.sleep(interval_s)
 
-    async def create_program(self, user, **fields):
-        name = f"stored-{next(self.job_numbers)}"
-        submission = build_job(self.generator, "adjacent", self.testbed["links"], 3)["submission"] | {"name": name}
-        submission |= {"executions": 12 if user == "active-quota" else 1} | fields
-        if (event := await self.submit_job(name, user, name, submission))["status"] == 201:
-            job = {"name": name, "path": f"/v1/programs/{event['body']['id']}", "submission": submission}
+    async def create_program(self, user):
+        job = build_job(self.generator, "adjacent", self.testbed["links"], 3)
+        await self.run_submission(user, job["submission"] | {"executions": 12 if user == "active-quota" else 1})
+
+    async def create_batch(self, user):
+        """The circuits alternate between the outcomes 00 and 11."""
+        sources = [BATCH_SOURCE.format(gate="x q[0];" * (index % 2)) for index in range(BATCH_SIZE)]
+        await self.run_submission(user, {"sources": sources, "partition": [0, 1], "ideal": True, "shots": 4})
+
+    async def run_submission(self, user, submission):
+        name, collection = (
+            f"stored-{next(self.job_numbers)}",
+            "/v1/batches" if "sources" in submission else "/v1/programs",
+        )
+        submission |= {"name": name}
+        if (event := await self.submit_job(name, user, name, submission, collection))["status"] == 201:
+            job = {"name": name, "path": f"{collection}/{event['body']['id']}", "submission": submission}
             while (await self.retry_request("status", user, job["path"], job=name))["body"].get("state") in (
                 "queued",
                 "running",
@@ -68,7 +85,7 @@ class StorageRecorder(Recorder):
         """Store incompressible counts until the quota refuses them, and then delete two programs."""
         qubits = " ".join(map(str, range(30)))
         source = f"H {qubits} #{self.generator.random()}\nM {qubits}"
-        event = await self.create_program(user, source=source, partition=None, shots=10_000)
+        event = await self.run_submission(user, {"source": source, "shots": 10_000})
         await self.send_request("usage", user, "/v1/storage")
         for job in [job for job in self.finished_jobs[user] if "is_deleted" not in job][: 2 * (event["status"] == 422)]:
             await self.delete_program(user, job)
@@ -84,12 +101,13 @@ class StorageRecorder(Recorder):
                 await (self.resubmit_program if draw < 0.4 else self.read_program)(user, job, self.send_request)
 
     async def read_program(self, user, job, send_request):
-        for kind, suffix in (("status", ""), ("results", "/results"), ("pairs", "/pairs")):
+        reads = (("status", ""), ("results", "/results"), ("pairs", "/pairs"))
+        for kind, suffix in reads[:1] if user == "batcher" else reads:
             await send_request(kind, user, job["path"] + suffix, job=job["name"])
 
     async def resubmit_program(self, user, job, send_request):
         options = {"job": job["name"], "key": job["name"], "method": "POST", "body": job["submission"]}
-        await send_request("resubmit", user, "/v1/programs", **options)
+        await send_request("resubmit", user, job["path"].rpartition("/")[0], **options)
 
     async def delete_program(self, user, job):
         await self.retry_request("delete", user, job["path"], job=job["name"], method="DELETE")
@@ -146,8 +164,15 @@ def check_stored_program(events, accepted_at, deleting_at, deleted_at):
         if kind == "results":
             values = {kind: event["lines"]}
         else:
-            values = {"identity": (body["id"], body["submitted_at"])}
-            if body["state"] in FINAL_STATES and kind == "status":
+            values = {item["id"]: item["submitted_at"] for item in body.get("programs", [body])} | {"id": body["id"]}
+            if "programs" in body and body["counts"] not in (None, BATCH_COUNTS):
+                yield "answer", f"the batch has the counts {body['counts']}"
+            # The deletion of a batch takes one step for each program.
+            if (
+                body["state"] in FINAL_STATES
+                and kind == "status"
+                and not ("programs" in body and event["end"] > deleting_at)
+            ):
                 values |= {key: value for key, value in body.items() if key not in UNSTABLE_FIELDS}
             if body["state"] == "failed":
                 yield "P6", f"the accepted program has failed: {body['error']}"
@@ -162,7 +187,8 @@ def check_listing(event, lifetimes):
     for name, (user, accepted_at, deleting_at, deleted_at) in lifetimes.items():
         min_count = user == event["user"] and accepted_at < event["start"] and event["end"] < deleting_at
         max_count = user == event["user"] and accepted_at < math.inf and event["start"] < deleted_at
-        if not min_count <= counts[name] <= max_count:
+        size = BATCH_SIZE if user == "batcher" else 1
+        if not size * min_count <= counts[name] <= size * max_count:
             text = f"{event['url']} lists it {counts[name]} times from {event['start']:.3f} to {event['end']:.3f}"
             yield Violation("listing", "check_listing", name, text)
 
