@@ -5,6 +5,7 @@ from types import NoneType
 import msgspec
 import pytest
 
+from qlease.ledger.archive.archiver import SWEEP_DELAY_S
 from qlease.ledger.state.commands import UpdateArchive, encode_command
 from qlease.ledger.state.losses import build_lost_program
 from qlease.ledger.state.records import RowWrite
@@ -146,6 +147,23 @@ def test_restored_disks_read_a_bundle_that_was_rewritten_after_their_backup(clus
     assert_is_deleted(cluster, deleted)
     call_shard(cluster, api.DeleteProgram(kept.id, None))
     wait_until(cluster, lambda: not harness.read_pack_contents(cluster))
+
+
+def test_copy_of_disks_from_during_an_upload_deletes_no_object_of_the_original(cluster):
+    """A copy of a running cluster's directory has the history ID of the original."""
+    (job,) = close_programs(cluster, ["researcher"])
+    expected = harness.read_program(cluster, job)
+    harness.set_archive(cluster)
+    assert cluster.simulator.wait_until(lambda: cluster.object_store.objects, harness.TIMEOUT_NS, MILLISECOND)
+    copy = {name: cluster.disks[name].clone() for name in cluster.groups[1]}
+    archive_programs(cluster)
+    cluster.simulator.run_for(SECOND)
+    original = {name: cluster.disks[name].clone() for name in cluster.groups[1]}
+    for disks, duration_s in ((copy, 2 * SWEEP_DELAY_S), (original, 0)):
+        cluster.disks |= disks
+        harness.restart_shard(cluster)
+        cluster.simulator.run_for(duration_s * SECOND)
+        assert harness.read_program(cluster, job) == expected
 
 
 def test_retention_is_not_limited_to_one_batch_per_second(cluster):

@@ -4,6 +4,7 @@ Each change takes three steps: commit a `Sweep` for its prefix, upload and verif
 point to them. A failure before the last step leaves only unused objects, which the sweep deletes.
 """
 
+import contextlib
 import logging
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
@@ -264,6 +265,8 @@ class Archiver:
     async def _start_upload(self, url: str, prefix: str, period: int, previous_generation: int = 0) -> BundleUpload:
         sweep = Sweep(url, prefix, period, self._replica.storage.superblock.history_id)
         await self._runner.commit(encode_command(UpdateArchive([sweep.build_write(self._read_time_us())])))
+        if not previous_generation:
+            await self._access.call_store(url, lambda store: store.put_object(f"{prefix}/{bundles.PENDING_NAME}", b""))
         return BundleUpload(self._access, url, prefix, max(self._read_time_us(), previous_generation + 1))
 
     async def _add_user_writes(
@@ -283,6 +286,9 @@ class Archiver:
         period_count = max(self._summary.period_count, period.number + 1)
         full_paths = [*self._summary.full_paths, *full_paths]
         await self._commit_update(command, [bundle], end_us=end_us, period_count=period_count, full_paths=full_paths)
+        pending_name = f"{bundle.prefix}/{bundles.PENDING_NAME}"
+        with contextlib.suppress(QleaseError):
+            await self._access.call_store(bundle.url, lambda store: store.delete_object(pending_name))
 
     async def _commit_update(
         self, command: UpdateArchive, added: Sequence[Bundle] = (), removed: Sequence[Bundle] = (), **fields: object

@@ -23,6 +23,9 @@ from qlease.storage.encoding import build_newer_format_error
 from qlease.storage.object_store import ObjectMissingError, ObjectStore
 
 BUNDLE_VERSION: Final = 1
+# This empty object exists from a bundle's first upload until its commit. Without it, a copy of the cluster's disks from
+# that time would delete the bundle as abandoned. Its generation precedes every manifest's, so a sweep removes it too.
+PENDING_NAME: Final = "1-pending"
 # Deleting a program rewrites the packs that it shares with others.
 PACK_BYTES = 4 << 20
 _COMPRESSION_LEVEL: Final = 1
@@ -216,8 +219,13 @@ def read_manifest(store: ObjectStore, bundle: Bundle) -> Manifest:
 
 
 def delete_unused_objects(store: ObjectStore, prefix: str, bundle: Bundle | None) -> None:
-    """Delete what precedes `bundle` under `prefix`, or everything without one. Manifests go first."""
+    """Delete what precedes `bundle` under `prefix`, or without one an upload that no cluster has committed.
+
+    Manifests go first.
+    """
     names = store.list_objects(prefix)
+    if bundle is None and PENDING_NAME not in names and any(name.endswith(".manifest") for name in names):
+        return
     if bundle is not None:
         manifest = read_manifest(store, bundle)
         used_names = {pack.name for pack in manifest.packs}
