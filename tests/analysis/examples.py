@@ -30,7 +30,7 @@ def check_study(name, row_count, working_directory, client=None):
     assert len(rows) == row_count
     # A real cluster's timing is not seeded, so there the limit is six standard errors and not four.
     tolerance = 2 if client is None else 3
-    for _, _, measured, _, half_width, predicted in rows:
+    for _, _, measured, _, half_width, predicted, *_ in rows:
         assert float(measured) == pytest.approx(float(predicted), abs=tolerance * float(half_width))
     assert (working_directory / f"{name}.png").read_bytes().startswith(b"\x89PNG")
     return rows

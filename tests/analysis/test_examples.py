@@ -46,7 +46,13 @@ def test_first_fit_is_slower_than_the_default_placement(tmp_path):
 
 
 def test_cutoff_study_matches_theory(tmp_path):
-    check_study("cutoff", 8, tmp_path)
+    for _, _, measured, _, half_width, _, idle_prediction in check_study("cutoff", 8, tmp_path):
+        assert float(measured) == pytest.approx(float(idle_prediction), abs=float(half_width))
+
+
+def test_purification_study_matches_theory(tmp_path):
+    rows = check_study("purification", 12, tmp_path)
+    assert [row[-1] for row in rows[6:9]] == ["0.9000", "0.9264", "0.9888"]
 
 
 def test_repeat_until_success_matches_theory(tmp_path):

@@ -1,9 +1,10 @@
-"""A researcher's studies on a real cluster, without the admin role, while another user keeps its links busy."""
+"""A researcher's studies on a real cluster, without the admin role, while another user books its links."""
 
 import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import httpx
 import pytest
 
 import qlease
@@ -24,7 +25,8 @@ def researcher():
         def submit_load():
             with qlease.Client(cluster.urls, tokens[1]) as client:
                 while not stop_event.is_set():
-                    job = client.submit(build_chain(300), partition=[0, 1], shots=0, admission_timeout_s=300)
+                    options = {"partition": [0, 2], "pinned": True, "shots": 0, "admission_timeout_s": 300}
+                    job = client.submit(build_chain(300), **options)
                     assert job.result().noise is None
 
         load = executor.submit(submit_load)
@@ -61,6 +63,31 @@ def test_sweep_varies_noise_on_the_shared_cluster(researcher, circuit, capsys):
     assert [program.noise.initial_fidelity for program in researcher.list_programs(4)] == [1, 0.25, 1, 0.25]
 
 
+def test_sweep_varies_the_minimum_on_the_shared_cluster(researcher, circuit, capsys):
+    arguments = ("sweep", circuit, "--url", researcher.urls[0], "--no-optimize", "--seeds", 1, "--json")
+    arguments += ("--noise", "initial_fidelity=0.9,memory_coherence_ms=1e12")
+    assert run_command(*arguments, "--vary", "min_pair_fidelity=0.95,0.999") == 0
+    reached, refused = json.loads(capsys.readouterr().out)
+    assert reached["fidelity"] > 0.95 and refused["outcome"] == "refused"
+
+
+def test_minimum_is_estimated_or_refused_over_http(researcher):
+    options = {"partition": [0, 1], "pinned": True, "noise": {"initial_fidelity": 0.9, "memory_coherence_ms": 1e12}}
+    estimate = researcher.estimate(build_chain(1), min_pair_fidelity=0.92, **options)
+    assert (estimate.mean_remote_fidelity, estimate.pair_count) == (
+        pytest.approx(0.926396),
+        pytest.approx(2.28, rel=0.1),
+    )
+    for fields, status in (({"min_pair_fidelity": 1}, 422), ({"purification_rounds": 3}, 400)):
+        for path in ("programs", "estimates"):
+            body, headers = (
+                {"source": build_chain(1)} | options | fields,
+                {"Authorization": f"Bearer {researcher.token}"},
+            )
+            response = httpx.post(f"{researcher.urls[0]}/v1/{path}", json=body, headers=headers, timeout=300)
+            assert response.status_code == status and next(iter(fields)) in response.json()["error"]["message"]
+
+
 def test_sweep_names_the_keys_that_need_a_private_cluster(researcher, circuit, capsys):
     with pytest.raises(qlease.InvalidInputError, match="private cluster is needed to change link_rate;"):
         run_sweep(circuit, {"t1_ms": [5], "link_rate": [100]}, client=researcher)
@@ -85,8 +112,11 @@ def test_cutoff_study_matches_theory(researcher, tmp_path):
 def test_examples_match_theory(researcher, tmp_path):
     with ThreadPoolExecutor() as executor:
         vqe = executor.submit(check_vqe, tmp_path, researcher)
+        purification = executor.submit(check_study, "purification", 12, tmp_path, researcher)
         check_study("repeat_until_success", 10, tmp_path, researcher)
         vqe.result()
-    programs = researcher.list_programs()
+        purification.result()
+    programs = researcher.list_programs(200)
+    assert any(item.purification_rounds == 2 for item in programs)
     assert any(item.exhausted_shot_count for item in programs)
     assert any(item.noise and item.noise.initial_fidelity == 0.85 for item in programs)
