@@ -161,9 +161,11 @@ def _is_queue_blocked(tables: Tables, resource: int, run: int, first_route: int,
 def _find_blocker(tables: Tables, attempt: Record, route: Record, max_count: int) -> tuple[int, int, int]:
     """Return the number of resources that block `route`, up to `max_count`, one of them, and the slots needed there."""
     first_stop, count, blocker, blocker_slot_count = tables.runs[attempt.run].first_stop + route.first_stop, 0, 0, 0
+    # A turn that will be yielded is that of a route without purification.
+    will_purify = route.round_count > 0 and get_queue(tables, attempt).owed_count < route.hop_count
     for position in range(route.hop_count + 1):
         stop = tables.stops[first_stop + position]
-        slot_count = count_claimed_slots(tables.processors[stop.processor], route, position) if route.round_count else 1
+        slot_count = count_claimed_slots(tables.processors[stop.processor], route, position) if will_purify else 1
         if position < route.hop_count and _is_link_blocked(tables, stop.link, attempt.deadline_ns):
             count, blocker = count + 1, stop.link
         elif _is_processor_blocked(tables, stop.processor, attempt.deadline_ns, slot_count):

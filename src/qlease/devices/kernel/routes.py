@@ -15,7 +15,7 @@ from qlease.devices.kernel.tables import (
     Record,
     Tables,
 )
-from qlease.protocol.reports import ATTEMPT_BITS
+from qlease.protocol.reports import ATTEMPT_BITS, ATTEMPT_COUNT
 
 # The priority of a route's requests is its start less this, so its links get slots before those with one-hop requests.
 _BOOKED_PRIORITY_OFFSET: Final = 1 << 60
@@ -133,8 +133,20 @@ def compute_decision_ns(tables: Tables, index: int) -> int:
 def schedule_orders(tables: Tables, index: int, start_ns: int) -> None:
     attempt = tables.attempts[index]
     attempt.priority = start_ns - _BOOKED_PRIORITY_OFFSET
+    if tables.runs[attempt.run].min_fidelity and attempt.key % ATTEMPT_COUNT:
+        attempt.priority -= _compute_retry_lead_ns(tables, index)
     schedule_event(tables, start_ns, ORDER_PAIRS, index, 0)
     schedule_event(tables, start_ns + tables.counters[0].time_slice_ns, END_TIME_SLICE, index, 0)
+
+
+@jit
+def _compute_retry_lead_ns(tables: Tables, index: int) -> int:
+    """Unequal queues on its links would keep an attempt below its minimum. So a retry passes recent bookings."""
+    lead_ns = 0
+    for position in range(tables.attempts[index].hop_count):
+        link = tables.links[tables.hops[index, position].link]
+        lead_ns = max(lead_ns, int(min(float(link.window) * link.generation_ns, tables.counters[0].max_age_ns)))
+    return lead_ns
 
 
 @jit
