@@ -35,6 +35,7 @@ def parse_arguments():
     parser.add_argument("--topology", default="grid")
     parser.add_argument("--programs", type=int, default=200, help="programs that are kept submitted")
     parser.add_argument("--workers", type=int, default=16)
+    parser.add_argument("--regions", type=int, help="by default, as a cluster chooses")
     parser.add_argument("--latency-us", type=int, default=100, help="one way; a quarter of it is jitter")
     parser.add_argument("--stall-rate", type=float, default=0, help="pauses of 5 to 25 ms, per worker and second")
     parser.add_argument("--one-core", action="store_true")
@@ -76,7 +77,7 @@ def main():
     roles = {"coordinator_count": 1}
     if arguments.one_core:
         roles = {"coordinator_count": 5, "shard_count": arguments.shards, "relay_count": arguments.relays}
-    layout = build_layout(workload.testbed, arguments.workers, settings=settings, **roles)
+    layout = build_layout(workload.testbed, arguments.workers, True, arguments.regions, settings=settings, **roles)
     cluster = create_cluster(layout, arguments.seed, arguments.latency_us, arguments.one_core)
     if arguments.stall_rate:
         schedule_stall(cluster, Random(arguments.seed), arguments.stall_rate * layout.worker_count)
