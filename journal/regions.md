@@ -1,28 +1,65 @@
 # More than one controller
 
-**Not built.** This entry has the problem and the options that were considered on paper.
-
 ## The problem
 
-One controller schedules the whole testbed. On a one-core host it took 0.75 of the core at 66,000 operations/s ([measurements](small-hosts.md)), which suffices for `reference` and not for `large`.
-0.5.0 made 208,000/s there on 430 hosts. In the simulator, the controller's messages and peers more than double from `reference` to `large`, and so do those of its relays;
-`tests/cluster/test_scaling.py` marks that as an expected failure.
+One controller scheduled the whole testbed. On a one-core host it took 0.75 of the core at 66,000 operations/s ([measurements](small-hosts.md)), which suffices for `reference` and not for `large`.
+0.5.0 made 208,000/s there on 430 hosts. I had deleted the message engine before I had an answer to this, which was the wrong order.
 
 ## Options
 
 | Option | Verdict |
 |---|---|
-| A program's home controller orders foreign links by message | Each gate of a chain waits for a real round trip and a lookahead, about 9 times its declared time by estimate |
+| **One controller for all links, which streams its schedule** | Built. The best wherever one core suffices, so it stays the default up to 128 processors |
+| **Regions, and a backbone for crossing runs that computes further ahead** | Built. The default above that |
+| A program's home controller orders foreign links by message | Not built. Each gate of a chain would wait for a real round trip and a lookahead, about 9 times its declared time by estimate |
 | A foreign route preempts a region's slots | Unsound: the region has already computed, and sent, steps that use them |
-| Fixed periods of each link for crossing routes | Idles the links while no route crosses. A fixed calendar made 5,150/s against 7,490 in a prototype |
-| **A backbone controller for crossing runs, which computes further ahead than the regions** | To be built first |
+| Fixed periods of each link for crossing routes | Not built. It idles the links while no route crosses. A fixed calendar made 5,150/s against 7,490 in a prototype |
+| A crossing run gets whole links | Not built. About 70 such runs with 15 links each are live in `service`, which would take half of all links |
 
 ## The backbone
 
-- `worker-0` schedules the runs that span regions, and one controller per about 96 processors schedules the others. `link_workers` names the regions, so no stored field is new.
-- A region's lookahead is at most half of the longest, and the backbone's lead at least two thirds of it. So a region learns of each period in which the backbone uses a link before it computes that time.
-- The backbone's steps pass through the region, with numbered rows that suspend and resume the link's generator. A row that arrives after a local birth in its period rolls the crossing run back.
-- A processor of a crossing run gives the backbone half of its slots. The region drains them before it declares the run ready.
-- On a contended link the backbone rests for half of the time. Placement keeps an unpinned program in one region.
+`worker-0` schedules the runs that span regions, and one controller per about 96 processors the others. `link_workers` names the regions, so no stored field is new.
 
-A crossing run would start about 0.2 s later, and admission would have to learn of the halved slots.
+- **Links.** The backbone announces the period of each generation. Attempts are independent, so a region needs no event to suspend a link: it ignores a success that overlaps a period, and draws again.
+- **Time.** Each turn, the backbone names the time up to which it has announced everything, and a region computes no further. This is conservative parallel simulation in one direction.
+  My first design had no such limit, and rolled a crossing run back when a period came too late. A late backbone now only pauses the regions, and its lookahead follows theirs instead of being the maximum.
+- **Failures.** The backbone's steps pass through the regions. One that has waited for 200 ms stops forwarding and continues alone, so it needs no lease and no reply, and no result rests on a link that was used twice.
+  That also gives the backbone a channel per region instead of one per executor.
+- **Slots.** A processor of a crossing run gives the backbone half of its slots. The region drains them first, and takes them back a lifetime after the run.
+- **Fairness.** Precedence alone would let a crossing run starve a local one. The region knows the leases of both, and gives the backbone a share of each common link by their allowances.
+
+With links whose every attempt succeeds, the local program first starved in spite of its share: the gaps were one attempt long, and off its grid. It now starts an attempt at a period's end, and the backbone rests for at least four.
+
+## What regions cost
+
+In the simulator, with 1 ms of one-way latency and a stall of 5 to 25 ms per worker and second: `reference` at its peak, seed 12, 5 s after 3 s, one deterministic run each. No run had a rollback.
+
+| Operations/s | One controller | Two regions |
+|---|---|---|
+| `adjacent` | 82,518 | 77,852 |
+| `mixed` | 54,479 | 41,157 |
+| `mixed` on `hub-heavy` | 35,151 | 26,134 |
+| `pinned`, which favors short routes in so short a run | 10,986 | 7,331 |
+
+The large programs of `service` on a 16 x 24 grid at their full rate per processor, for 16 s, without sampling:
+
+| Layout | Turnaround of all: median, p99, s | Of `pinned`: median, p90 |
+|---|---|---|
+| One controller, with free CPU time | 1.39, 13.3 | 4.0, 10.9 |
+| **Four regions** | **1.82, 18.4** | **6.1, 18.3** |
+| Without the limit on the backbone's share | 1.76, 18.0 | 5.9, 17.6 |
+| If the regions kept all their slots, which is unsound | 1.55, 15.5 | 4.7, 14.8 |
+| With 16 slots, so that each side has 8 | 1.59, 14.2 | 3.9, 10.6 |
+
+I had expected the later start and the shares to matter. They cost about 0.2 s, and the rest is the static split of slots: four links with one credit each make 77% of their rate.
+A region could borrow the backbone's idle slots for one-hop pairs, whose hold is known at their birth. That needs the backbone's slot use in advance, and revocable credits. It is not built.
+
+## On one-core hosts
+
+Questions that one machine cannot answer, because its stalls hit all processes at once and its frames are ten times cheaper:
+
+1. Does goodput grow with the regions when each has its own hosts?
+2. How often do the stalls of separate hosts pause a region or roll back the crossing runs?
+3. What does the backbone cost per crossing operation, and so where is its limit?
+
+The smallest testbed with regions is `large`, which needs about 100 hosts at its peak.
