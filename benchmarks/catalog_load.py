@@ -1,13 +1,14 @@
-"""Measures the catalog leader's CPU time and frames per program, with real replicas and modelled shards and gateways.
+"""Measures the CPU time and frames of the real catalog and schedulers, with modelled shards and gateways.
 
 It runs in the simulator with the settings for one-core hosts. CPU time is the thread's, and excludes sockets and disks.
-With `--slowdown`, each replica is also delayed by that multiple of its CPU time, and for its frames and connections.
+With `--slowdown`, each node is also delayed by that multiple of its CPU time, and for its frames and connections.
 
-Usage: python benchmarks/catalog_load.py [--workload service] [--rate 100] [--slowdown 2.5] [--fail leader] [--profile]
+Usage: python benchmarks/catalog_load.py [--rate 100] [--processors 512] [--single] [--slowdown 2.5] [--fail leader]
 """
 
 import argparse
 import cProfile
+import functools
 import gc
 import itertools
 import json
@@ -19,7 +20,10 @@ from random import Random
 from types import NoneType
 
 import msgspec
+import numpy as np
 
+from qlease.catalog.leader import build_route_model
+from qlease.catalog.regional.node import SchedulerNode
 from qlease.catalog.service import CatalogService
 from qlease.cluster.node.garbage import YOUNG_OBJECT_COUNT
 from qlease.cluster.options import build_default_settings
@@ -27,15 +31,17 @@ from qlease.compiler.pipeline import compile_submission
 from qlease.gateway.options import GatewayLimits
 from qlease.gateway.submission.programs import PRECHECK_DURATION_S
 from qlease.model.errors import ProgramRefusedError
-from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed
+from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed, build_grid_links
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 from qlease.protocol import catalog_api, ledger_api
 from qlease.protocol.layout import get_coordinator, get_node_index, get_role
+from qlease.protocol.scheduler_choice import call_scheduler
 from qlease.protocol.tokens import hash_token
 from qlease.raft.service import GetReplicaStatus, ReplicaStatus
 from qlease.runtime.rpc.client import compute_probe_interval_ns
 from qlease.runtime.rpc.requests import decode_request
 from qlease.scheduler.performance.footprint import estimate_nominal_times
+from qlease.scheduler.performance.network import Network
 from qlease.storage.memory_storage import MemoryDisk, MemoryStorage
 from qlease.verify.simulated_cluster import build_layout
 from qlease.verify.simulation.client import SimulatedClient
@@ -111,8 +117,8 @@ class SlowEnvironment:
             self.busy_ns += delay_ns
 
 
-class MeasuredCatalog(CatalogService):
-    """A replica in a `SlowEnvironment`. `profile` covers the leader."""
+class MeasuredNode:
+    """A node in a `SlowEnvironment`. `profile` covers the catalog's leader, or the active schedulers."""
 
     profile = None
 
@@ -124,9 +130,21 @@ class MeasuredCatalog(CatalogService):
         return self._measure_call(super().advance)
 
     def _measure_call(self, function, *arguments):
-        if self.profile and self.replica.is_leader:
+        if self.profile and self.is_active:
             return self.environment.measure_call(self.profile.runcall, function, *arguments)
         return self.environment.measure_call(function, *arguments)
+
+
+class MeasuredCatalog(MeasuredNode, CatalogService):
+    @property
+    def is_active(self):
+        return self.replica.is_leader
+
+
+class MeasuredScheduler(MeasuredNode, SchedulerNode):
+    @property
+    def is_active(self):
+        return self.scheduler is not None
 
 
 class ModelProgram:
@@ -279,11 +297,14 @@ class ModelNode:
 class ModelCluster:
     """Five coordinators, and the shards and workers of `spec`."""
 
-    def __init__(self, spec, worker_count, shard_count, settings, slowdown):
-        layout = build_layout(spec, worker_count, shard_count=shard_count, gateway_count=6, settings=settings)
+    def __init__(self, spec, worker_count, shard_count, settings, slowdown, is_regional):
+        fields = {"shard_count": shard_count, "gateway_count": 6, "has_regional_schedulers": is_regional}
+        layout = build_layout(spec, worker_count, True, None, settings=settings, **fields)
         self.layout = layout
         self.simulator = simulator = Simulator(1, 1300_000)
         self.counts = Counter()
+        self.latencies_ns = []
+        self._call_indexes = itertools.count()
         self.dead_workers = set()
         self._failed_ns = 0
         self._slowdown = slowdown
@@ -291,6 +312,8 @@ class ModelCluster:
         self.shards = [ModelShard(self, index) for index in range(shard_count)]
         for name in self.catalog:
             simulator.add_node(name, self._create_catalog)
+        for name in layout.list_schedulers():
+            simulator.add_node(name, lambda process: MeasuredScheduler(SlowEnvironment(process, slowdown), layout))
         replicas = [name for index in range(shard_count) for name in self.layout.list_ledger_replicas(index)]
         for name in replicas + self.layout.list_workers():
             simulator.add_node(name, lambda process: ModelNode(process, self))
@@ -356,9 +379,11 @@ class ModelCluster:
     async def submit_program(self, program):
         try:
             if self.simulator.time_ns - self._refused_ns < PRECHECK_DURATION_S * SECOND:
-                await self.client.call(self.catalog, catalog_api.CheckAdmission(program.user), NoneType)
+                await self._call_scheduler(catalog_api.CheckAdmission(program.user), NoneType)
             request = catalog_api.AdmitProgram(program.id, program.user, program.demand)
-            placement = await self.client.call(self.catalog, request, ledger_api.PlaceProgram | None)
+            sent_ns = self.simulator.time_ns
+            placement = await self._call_scheduler(request, ledger_api.PlaceProgram | None)
+            self.latencies_ns.append(self.simulator.time_ns - sent_ns)
         except ProgramRefusedError as error:
             self._refused_ns = self.simulator.time_ns
             self.refused_count += 1
@@ -371,6 +396,15 @@ class ModelCluster:
         while True:
             await self.client.call(self.catalog, catalog_api.GetClusterStatus(), msgspec.Raw)
             await self.client.sleep(STATUS_INTERVAL_NS)
+
+    def list_schedulers(self):
+        return [
+            node for name in self.layout.list_schedulers() if (node := self.simulator.get_node(name)) and node.is_active
+        ]
+
+    async def _call_scheduler(self, request, response_type):
+        call = functools.partial(self.client.call, request=request, response_type=response_type)
+        return await call_scheduler(call, self.layout, request, next(self._call_indexes))
 
     def _count_frame(self, source, destination, payload):
         for name, peer in ((source, destination), (destination, source)):
@@ -396,7 +430,7 @@ def compile_demands(workload, spec):
 async def generate_load(cluster, demands, rate):
     random, users = Random(1), [f"user-{rank}" for rank in range(USER_COUNT)]
     weights = [1 / rank for rank in range(1, USER_COUNT + 1)]
-    network = cluster.get_leader().leader.keeper.dispatcher.network
+    network = Network(build_route_model(cluster.layout, False))
     while True:
         demand, user = random.choice(demands), random.choices(users, weights)[0]
         duration_ns = round(CONTENTION_FACTOR * estimate_nominal_times(network, demand)[1] * SECOND)
@@ -408,7 +442,11 @@ async def generate_load(cluster, demands, rate):
 
 def measure_window(cluster, duration_s):
     """Print the window's costs, and return the mean number of programs that made progress."""
-    counts, environments = cluster.counts, [node.environment for node in cluster.list_replicas()]
+    counts, environments = (
+        cluster.counts,
+        [node.environment for node in (*cluster.list_replicas(), *cluster.list_schedulers())],
+    )
+    cluster.latencies_ns.clear()
     totals.clear()
     counts.clear()
     for environment in environments:
@@ -426,13 +464,18 @@ def measure_window(cluster, duration_s):
         f"{[round(100 * item.busy_ns / SECOND / duration_s) for item in environments]}; per second",
         {name: round(count / duration_s) for name, count in sorted((totals | counts).items())},
     )
+    if len(cluster.latencies_ns) > 1:
+        percentiles_ms = [value / MILLISECOND for value in statistics.quantiles(cluster.latencies_ns, n=100)]
+        print(f"admission takes {percentiles_ms[49]:.0f} ms at the median, and {percentiles_ms[98]:.0f} ms at p99")
     return statistics.mean(running_counts)
 
 
-def print_placement_quality(leader):
-    table = leader._leader.keeper.table
-    loads = table.running_load.utilization[: leader._leader.keeper.dispatcher.network.link_count]
-    hop_count = statistics.mean(program.plan.footprint.mean_hop_count for program in table.list_running())
+def print_placement_quality(cluster):
+    leader = cluster.get_leader().leader
+    tables = [node.scheduler.keeper.table for node in cluster.list_schedulers() or [leader]]
+    loads = np.concatenate([item.utilization for item in leader.list_loads()])
+    programs = [program for table in tables for program in table.list_running() if not program.is_guest]
+    hop_count = statistics.mean(program.plan.footprint.mean_hop_count for program in programs)
     print(f"{hop_count:.3f} hops; link load {loads.mean():.2f}, deviation {loads.std():.3f}, highest {loads.max():.2f}")
 
 
@@ -441,20 +484,24 @@ def main():
     parser.add_argument("--rate", type=float, default=100, help="programs per second")
     parser.add_argument("--workload", choices=["adjacent", "service"], default="service")
     parser.add_argument("--testbed", choices=BUILT_IN_TESTBEDS, default="xlarge")
-    parser.add_argument("--workers", type=int, default=64)
-    parser.add_argument("--shards", type=int, default=24)
+    parser.add_argument("--processors", type=int, help="replace the testbed's grid by one of 32 columns")
+    parser.add_argument("--single", action="store_true", help="schedule in the catalog's leader, not by region")
+    parser.add_argument("--workers", type=int, default=56)
+    parser.add_argument("--shards", type=int, default=37)
     parser.add_argument("--slowdown", type=float, default=0, help="a host's CPU time per CPU time of this machine")
     parser.add_argument("--fail", choices=["leader", "follower"], help="then kill its coordinator and some workers")
     parser.add_argument("--warm-up", type=int, default=WARM_UP_S, help="simulated seconds")
     parser.add_argument("--window", type=int, default=WINDOW_S, help="simulated seconds")
-    parser.add_argument("--profile", action="store_true")
+    parser.add_argument("--profile", choices=["catalog", "scheduler"])
     parser.add_argument("--set", action="append", default=[], metavar="NAME=JSON")
     options = parser.parse_args()
     overrides = {name: json.loads(value) for name, value in (item.split("=") for item in options.set)}
     spec = BUILT_IN_TESTBEDS[options.testbed]
+    if count := options.processors:
+        spec = msgspec.structs.replace(spec, processor_count=count, links=build_grid_links(count // 32, 32))
     settings = msgspec.structs.replace(build_default_settings(spec), election_timeout_ms=ELECTION_TIMEOUT_MS)
     settings = msgspec.structs.replace(settings, **overrides)
-    cluster = ModelCluster(spec, options.workers, options.shards, settings, options.slowdown)
+    cluster = ModelCluster(spec, options.workers, options.shards, settings, options.slowdown, not options.single)
     for rank in range(USER_COUNT):
         request = catalog_api.CreateUser(catalog_api.User(f"user-{rank}"), hash_token(f"user-{rank}"))
         cluster.client.start_task(cluster.client.call(cluster.catalog, request, catalog_api.User))
@@ -468,9 +515,12 @@ def main():
     # As in a busy node, only young collections run.
     gc.set_threshold(YOUNG_OBJECT_COUNT, 2**31 - 1, 2**31 - 1)
     cluster.simulator.run_for(options.warm_up * SECOND)
-    MeasuredCatalog.profile = cProfile.Profile() if options.profile else None
+    if options.profile:
+        {"catalog": MeasuredCatalog, "scheduler": MeasuredScheduler}[options.profile].profile = profile = (
+            cProfile.Profile()
+        )
     running_count = measure_window(cluster, options.window)
-    print_placement_quality(cluster.get_leader())
+    print_placement_quality(cluster)
     if options.fail:
         cluster.kill_hosts(options.fail == "leader")
         shares = [measure_window(cluster, 1) / running_count for _ in range(FAILURE_WINDOW_S)]
@@ -480,7 +530,7 @@ def main():
             *map("{:.0%}".format, shares),
         )
     if options.profile:
-        pstats.Stats(MeasuredCatalog.profile).sort_stats("cumulative").print_stats(70)
+        pstats.Stats(profile).sort_stats("cumulative").print_stats(70)
 
 
 if __name__ == "__main__":

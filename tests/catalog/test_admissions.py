@@ -2,8 +2,7 @@
 
 import pytest
 
-from qlease.catalog import leader
-from qlease.catalog.planning import decisions
+from qlease.catalog.planning import decisions, scheduler
 from qlease.catalog.planning.tasks import TaskQueue
 from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.time_units import SECOND
@@ -66,10 +65,10 @@ def test_admission_does_not_lapse_while_it_is_planned(monkeypatch):
         return (yield from plan_admission(program))
 
     cluster = CatalogCluster()
-    admission = cluster.simulator.get_node(cluster.get_status().leader).leader.admission
+    admission = cluster.simulator.get_node(cluster.get_status().leader).leader.scheduler.admission
     plan_admission = admission.plan_admission
     monkeypatch.setattr(admission, "plan_admission", plan_slowly)
-    monkeypatch.setattr(leader, "MICROSECOND", SECOND // 100)
+    monkeypatch.setattr(scheduler, "MICROSECOND", SECOND // 100)
     cluster.admit_program()
     cluster.run_for(1)
     assert cluster.get_status().running_count == 1
@@ -151,7 +150,7 @@ def test_program_that_has_just_finished_does_not_count_toward_the_quota():
 
 def send_waiting_estimates(cluster, monkeypatch, count):
     """Return the leader's decisions, which run no task, after `count` estimates have waited for 3 s."""
-    queue = cluster.simulator.get_node(cluster.get_status().leader).leader.decisions
+    queue = cluster.simulator.get_node(cluster.get_status().leader).leader.scheduler.decisions
     monkeypatch.setattr(decisions.DecisionQueue, "has_work", False)
     monkeypatch.setattr(queue.tasks, "run_step", lambda: None)
     process, request = cluster.simulator.hosts["gateway-0-c0"].process, EstimateProgram(build_demand(), "heavy")

@@ -2,7 +2,8 @@ import msgspec
 import pytest
 
 from qlease.catalog.state import changes
-from qlease.catalog.state.machine import CatalogEntry, CatalogState, PutProgram, encode_command
+from qlease.catalog.state.entry import CatalogEntry
+from qlease.catalog.state.machine import CatalogState, PutProgram, encode_command
 from qlease.model.errors import (
     AuthenticationError,
     ConflictError,
@@ -211,6 +212,7 @@ def test_snapshot_restores_the_whole_state():
     for command in commands:
         state.apply(encode_command(command), 0)
     restored.restore_snapshot(state.create_snapshot())
+    assert vars(restored).pop("regions").assignments == vars(state).pop("regions").assignments
     assert vars(restored) == vars(state)
     assert (restored.drained_links, restored.programs) == ({(0, 1)}, {"01": record})
 

@@ -1,7 +1,7 @@
 from qlease.model.time_units import SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed
-from tests.verify.test_deadlines import build_submission
+from tests.verify.tight_deadlines import build_submission
 
 
 def measure_turnaround_s(submission, other_users):

@@ -11,7 +11,7 @@ from qlease.protocol.ledger_api import ClaimSamplingJob, GetDemand, ProgramDeman
 from qlease.sampler.service.time_sharing import SharedJob, TimeSharingPool
 from qlease.verify.simulated_cluster import build_layout
 from tests.verify.harness import ClusterWithoutSampler, build_line_testbed
-from tests.verify.test_deadlines import build_submission
+from tests.verify.tight_deadlines import build_submission
 
 
 def choose_user(other_cost_s, *remaining_times_s):

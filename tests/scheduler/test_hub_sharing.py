@@ -6,7 +6,7 @@ from qlease.model.testbed import TestbedSpec
 from qlease.model.time_units import SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.scheduler.demands import list_star_edges
-from tests.verify.test_deadlines import build_submission
+from tests.verify.tight_deadlines import build_submission
 
 
 def test_swaps_and_one_hop_programs_each_get_a_third_of_the_pairs_of_a_hub():

@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from qlease.compiler.pipeline import compile_submission
 from qlease.model.errors import OverloadedError
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
@@ -13,28 +12,12 @@ from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.expected_failures import expect_failure
 from tests.verify.deadline_mixes import run_mix
 from tests.verify.harness import build_line_testbed
+from tests.verify.tight_deadlines import build_submission, measure_lateness_s, submit_with_tightest_deadline
 
 # What a deadline allows for the failure of a coordinator, with the default settings and several coordinators.
 FAILOVER_S = 0.515
 # The most that it allows for the lookahead and the pacing under load.
 MAX_LOAD_DELAY_S = 0.27
-
-
-def build_submission(hop_count, width, depth, local_layer_count=0, first_processor=0):
-    source = f"qreg a[{width}]; qreg b[{width}];" + ("cx a,b;" + "h a; h b;" * local_layer_count) * depth
-    partition = (first_processor,) * width + (first_processor + hop_count,) * width
-    return Submission(source, partition=partition, pinned=True, shots=0)
-
-
-def submit_with_tightest_deadline(cluster, submission):
-    program = compile_submission(submission, cluster.testbed, cluster.layout.settings.correction_mode)
-    for step in range(150):
-        demand = replace(program.demand, deadline_s=0.02 * 1.04**step)
-        job = cluster.submit(replace(program, demand=demand))
-        assert cluster.simulator.wait_until(lambda job=job: job.refusal or job.status, SECOND)
-        if job.refusal is None:
-            return job
-    pytest.fail(f"every deadline was refused, last with: {job.refusal}")
 
 
 @pytest.mark.parametrize(("coordinator_count", "reserve_s"), [(1, 0), (3, FAILOVER_S)])
@@ -135,12 +118,6 @@ def test_program_finishes_beside_a_stream_of_short_deadlines(shape):
     assert cluster.run_until_done(20 * SECOND)
     durations_s = [item.status.finished_at - item.status.submitted_at for item in stream if item.status]
     assert len(durations_s) >= len(stream) / 2 and max(durations_s) <= short.deadline_s
-
-
-def measure_lateness_s(cluster, job):
-    if not cluster.simulator.wait_until(lambda: job.is_done, 20 * SECOND) or job.status.state != "completed":
-        pytest.fail(f"the program did not complete within 20 s: {job.status}")
-    return job.status.finished_at - job.status.submitted_at - job.status.deadline_s
 
 
 def test_tightest_deadline_is_met_after_the_leaders_crash():

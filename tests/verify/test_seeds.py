@@ -16,6 +16,8 @@ from qlease.verify.simulation.lasting_faults import LastingFault
 from qlease.verify.simulation.scenario import (
     FIRST_CLAIM_PROTOCOL_SEED,
     FIRST_LASTING_FAULT_SEED,
+    FIRST_MAP_CHANGE_SEED,
+    FIRST_SCHEDULER_SEED,
     FIRST_SLOW_NETWORK_SEED,
     OTHER_CLAIM_PROTOCOLS,
     run_seed,
@@ -47,6 +49,11 @@ def check_seed_results(results):
 )
 def test_promises_hold_under_random_faults(first_seed):
     check_seed_results([run_seed(seed) for seed in range(first_seed, first_seed + SEEDS_PER_TEST)])
+
+
+@pytest.mark.parametrize("index", [*range(8), *range(FIRST_MAP_CHANGE_SEED, FIRST_MAP_CHANGE_SEED + 4)])
+def test_promises_hold_under_random_faults_with_a_scheduler_for_each_region(index):
+    check_seed_results([run_seed(FIRST_SCHEDULER_SEED + index)])
 
 
 @pytest.mark.parametrize("protocol", OTHER_CLAIM_PROTOCOLS)

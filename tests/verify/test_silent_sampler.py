@@ -7,7 +7,7 @@ from qlease.model.time_units import MILLISECOND
 from qlease.protocol.ledger_api import ClaimSamplingJob, SamplingClaim
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import ClusterWithoutSampler, build_line_testbed
-from tests.verify.test_deadlines import build_submission, measure_lateness_s, submit_with_tightest_deadline
+from tests.verify.tight_deadlines import build_submission, measure_lateness_s, submit_with_tightest_deadline
 
 
 @pytest.mark.parametrize("silent_count", [1, 3])

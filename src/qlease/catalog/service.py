@@ -1,35 +1,27 @@
 """The catalog node: a replica that, while it leads, answers the requests of `protocol.catalog_api`."""
 
-import functools
-from collections import deque
-from collections.abc import Callable
-from typing import Any
-
 import msgspec
 
 from qlease.catalog.controllers.map_changes import MapController
 from qlease.catalog.controllers.retention import compute_applied_period
-from qlease.catalog.leader import CatalogLeader, compute_election_timeout_ms, has_many_shards
+from qlease.catalog.leader import CatalogLeader, build_route_model, compute_election_timeout_ms, has_many_shards
 from qlease.catalog.messages import (
+    MAX_HINT_AGE_NS,
     LeaderHints,
     Message,
-    PlanRequest,
-    PlanResponse,
     ReplayRequest,
     ReplayResponse,
-    StandbyReady,
     decode_message,
     send_message,
 )
-from qlease.catalog.planning.standby import Standby
+from qlease.catalog.refusal_log import RefusalLog
+from qlease.catalog.regional.messages import SyncRegion
 from qlease.catalog.state.administration import ADMIN_NAME
 from qlease.catalog.state.machine import SNAPSHOT_VERSION, BootstrapAdmin, CatalogState, encode_command
 from qlease.catalog.summary import StatusBuilder
-from qlease.ledger.finality import compute_failover_ns
 from qlease.migrations.catalog.upgrade import UpgradeCoordinator, build_replay_response, replay_covered_log
-from qlease.model.errors import InvalidInputError, ProgramRefusedError
-from qlease.model.testbed import Testbed
-from qlease.model.time_units import MICROSECOND, MILLISECOND
+from qlease.model.errors import InvalidInputError, UnavailableError
+from qlease.model.time_units import MILLISECOND
 from qlease.protocol.catalog_api import (
     AdmitBatch,
     AdmitProgram,
@@ -50,6 +42,7 @@ from qlease.protocol.catalog_api import (
     ListUsers,
     RenewAdmissions,
     Retention,
+    SchedulerRequest,
     SetArchivePolicy,
     SetDrained,
     SetRetentionPeriod,
@@ -59,23 +52,20 @@ from qlease.protocol.catalog_api import (
 from qlease.protocol.cluster_map import ClusterMap, encode_map
 from qlease.protocol.layout import Layout
 from qlease.protocol.layout_history import AdoptLayout, LayoutGuard, TestbedVersion, fix_layout
-from qlease.protocol.ledger_api import GetWorkerStatus, PlaceProgram
+from qlease.protocol.ledger_api import GetWorkerStatus
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.ordering import GetChangeCount
-from qlease.raft.service import GetReplicaStatus, ReplicatedService, fail_on_error
+from qlease.raft.service import GetReplicaStatus, ReplicatedService
 from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.rpc.requests import Reply
-from qlease.scheduler.performance.network import Network
-from qlease.scheduler.performance.route_model import RouteModel
+from qlease.scheduler.admission.memory import sum_user_limits
 from qlease.scheduler.placement.planner import load_policy
-from qlease.scheduler.reservations.program import ScheduledProgram
 from qlease.storage.replica_storage import Storage
 
 # A refusal costs far less than the retransmissions of a request that waits, and no lease depends on this event loop.
 # With a shard's shorter slice, overload collapses the catalog; see journal/fair-share.md.
 _REQUEST_SLICE_NS = 8 * MILLISECOND
 
-_AdmissionRequest = CheckAdmission | AdmitProgram | AdmitBatch
 _Request = (
     CreateUser
     | UpdateUser
@@ -83,10 +73,10 @@ _Request = (
     | GetCredentials
     | ListUsers
     | ListUnreachableShards
-    | _AdmissionRequest
+    | SchedulerRequest
+    | SyncRegion
     | RenewAdmissions
     | GetMemoryLimit
-    | EstimateProgram
     | SetDrained
     | SetRetentionPeriod
     | GetRetention
@@ -131,11 +121,8 @@ class CatalogService(ReplicatedService):
         self._leader: CatalogLeader | None = None
         self._upgrade: UpgradeCoordinator | None = None
         self._status_builder = StatusBuilder()
-        # The sender and the request ID of each admission or estimate that waits for its task.
-        self._queued_calls: set[tuple[str, int]] = set()
-        # A user at their quota may have seen a program finish before the leader has, so the decision waits until the
-        # given monotonic time.
-        self._held_admissions: deque[tuple[int, _AdmissionRequest, Reply]] = deque()
+        self._refusal_log = RefusalLog()
+        self._hints, self._hints_expiry_ns = LeaderHints(), 0
         replicas, preferred_leader = _choose_members(layout)
         super().__init__(
             environment,
@@ -150,7 +137,6 @@ class CatalogService(ReplicatedService):
         replay_covered_log(self.state, storage)
         self._layout_guard.check_history(self.state.layouts)
         self.request_slice_ns = _REQUEST_SLICE_NS
-        self._standby = Standby(self.replica, self.state, layout, Network(self._model), self._policy)
         self.follow_maps(MapFollower(environment, layout))
 
     def follow_maps(self, maps: MapFollower) -> None:
@@ -165,9 +151,7 @@ class CatalogService(ReplicatedService):
             return
         self._load_layout(layout)
         self.replica.election_timeout_ns = self._compute_election_timeout_ns()
-        refusal_log = self._standby.refusal_log
-        self._standby = Standby(self.replica, self.state, layout, Network(self._model), self._policy)
-        self._standby.refusal_log = refusal_log
+        self._hints_expiry_ns = 0
         if self._leader is not None:
             self.handle_leadership_change(False)
             self.replica.read(lambda: self.handle_leadership_change(True))
@@ -176,9 +160,7 @@ class CatalogService(ReplicatedService):
         return self._model.testbed.scale_host_duration(compute_election_timeout_ms(self._layout) * MILLISECOND)
 
     def _load_layout(self, layout: Layout) -> None:
-        self._layout, testbed = layout, Testbed(layout.testbed)
-        failover_ns = compute_failover_ns(testbed, layout)
-        self._model = RouteModel(testbed, layout.settings, failover_ns, self._has_real_hosts, layout.processor_regions)
+        self._layout, self._model = layout, build_route_model(layout, self._has_real_hosts)
         self._policy = load_policy(layout.settings.placement)
 
     @property
@@ -188,8 +170,6 @@ class CatalogService(ReplicatedService):
     def handle_leadership_change(self, is_leader: bool) -> None:
         self._layout_guard.check_history(self.state.layouts)
         self._leader = self._upgrade = None
-        self._queued_calls.clear()
-        self._held_admissions.clear()
         if is_leader and ADMIN_NAME in self.state.users and self.state.replay is not None:
             self._upgrade = UpgradeCoordinator(self.replica, self.state)
         elif is_leader:
@@ -198,14 +178,14 @@ class CatalogService(ReplicatedService):
             if self.state.layouts.fixed is None:
                 self.replica.propose(encode_command(AdoptLayout(fix_layout(self._layout))))
             self._leader = CatalogLeader(
-                self.environment,
                 self._layout,
                 self.replica,
                 self.state,
                 self._model,
                 self._policy,
                 self._initial_running_limit,
-                self._standby,
+                self._hints if self.environment.read_clock() < self._hints_expiry_ns else LeaderHints(),
+                self._refusal_log,
             )
 
     def get_probe_requests(self) -> dict[str, object]:
@@ -225,25 +205,16 @@ class CatalogService(ReplicatedService):
             self._leader.client.handle_message(sender, payload)
 
     def advance(self) -> int:
-        has_work = self._standby.run_step()
         due_ns = min(super().advance(), self.map_controller.advance(), self.replica.flush())
         self._layout_guard.check_history(self.state.layouts)
-        return self.environment.read_clock() + MICROSECOND if has_work else due_ns
+        return due_ns
 
     def advance_leader(self) -> int:
         if self._upgrade is not None:
             if self.state.replay is not None:
                 return self._upgrade.advance()
             self.handle_leadership_change(True)
-        if self._leader is None:
-            return super().advance_leader()
-        held = self._held_admissions
-        while held and held[0][0] <= self.environment.read_clock():
-            _, request, reply = held.popleft()
-            with fail_on_error(reply):
-                self._handle_admission(self._leader, request, reply)
-        due_ns = self._leader.advance()
-        return min(due_ns, held[0][0]) if held else due_ns
+        return super().advance_leader() if self._leader is None else self._leader.advance()
 
     def handle_request(self, request: _Request, reply: Reply) -> None:
         leader = self._leader
@@ -279,21 +250,17 @@ class CatalogService(ReplicatedService):
                 self.read(reply, lambda: sorted(self.state.users.values(), key=lambda user: user.name))
             case ListUnreachableShards(include_congested):
                 reply.send(leader.list_unreachable_shards(include_congested))
-            case CheckAdmission() | AdmitProgram() | AdmitBatch():
-                new_count = len(request.members) if isinstance(request, AdmitBatch) else 1
-                if leader.admission.exceeds_quota(request.user, new_count):
-                    self._held_admissions.append(
-                        (self.environment.read_clock() + leader.status_delay_ns, request, reply)
-                    )
-                else:
-                    self._handle_admission(leader, request, reply)
+            case CheckAdmission() | AdmitProgram() | AdmitBatch() | EstimateProgram():
+                if leader.scheduler is None:
+                    raise UnavailableError("the gateway lacks the cluster map with the regional schedulers")
+                leader.scheduler.handle_request(request, reply)
+            case SyncRegion():
+                leader.directory.handle_sync(request, reply) if leader.directory else reply.send(None)
             case GetMemoryLimit():
-                reply.send(leader.keeper.memory.sum_user_limits(self._layout.shard_count))
+                reply.send(sum_user_limits([shard.status.memory if shard.status else None for shard in leader.shards]))
             case RenewAdmissions(program_ids):
-                leader.keeper.renew_admissions(program_ids)
+                leader.renew_admissions(program_ids)
                 reply.send(None)
-            case EstimateProgram(demand, user):
-                self._queue_call(reply, functools.partial(leader.decisions.estimate_program, user, demand), reply.send)
             case GetClusterStatus() if leader.is_awaiting_shards:
                 self.redirect(reply)
             case GetClusterStatus(known_devices_version):
@@ -306,13 +273,11 @@ class CatalogService(ReplicatedService):
     def _handle_peer_message(self, sender: str, message: Message) -> None:
         match message:
             case LeaderHints():
-                self._standby.handle_hints(sender, message)
-            case PlanRequest():
-                self._standby.handle_request(sender, message)
-            case StandbyReady() if self._leader is not None:
-                self._leader.decisions.delegator.handle_ready(sender)
-            case PlanResponse() if self._leader is not None:
-                self._leader.decisions.delegator.handle_response(sender, message)
+                self._refusal_log.merge_refusals(message.recent_refusals)
+                self._hints = message
+                self._hints_expiry_ns = self.environment.read_clock() + self._model.testbed.scale_host_duration(
+                    MAX_HINT_AGE_NS
+                )
             case ReplayRequest() if self.replica.applied_index >= message.applied_index:
                 if (response := build_replay_response(self.state)) is not None:
                     send_message(self.environment, sender, response)
@@ -321,7 +286,7 @@ class CatalogService(ReplicatedService):
 
     def _get_retention(self, leader: CatalogLeader) -> Retention:
         retention = self.state.administration.retention
-        return msgspec.structs.replace(retention, shortest_s=compute_applied_period(retention, leader.keeper.shards))
+        return msgspec.structs.replace(retention, shortest_s=compute_applied_period(retention, leader.shards))
 
     def _get_testbed(self, version: int | None) -> TestbedVersion:
         layouts = self.state.layouts
@@ -330,46 +295,6 @@ class CatalogService(ReplicatedService):
     def _get_changed_credentials(self, known_digest: bytes) -> Credentials | None:
         credentials = self.state.get_credentials()
         return None if credentials.digest == known_digest else credentials
-
-    def _handle_admission(self, leader: CatalogLeader, request: _AdmissionRequest, reply: Reply) -> None:
-        if isinstance(request, CheckAdmission):
-            leader.decisions.check_admission(request.user, request.may_be_short)
-            reply.send(None)
-        else:
-            self._queue_admission(leader, request, reply)
-
-    def _queue_admission(self, leader: CatalogLeader, request: AdmitProgram | AdmitBatch, reply: Reply) -> None:
-        def find_placement() -> PlaceProgram | list[PlaceProgram] | None:
-            placements = list(filter(None, map(leader.keeper.find_first_placement, programs)))
-            return next(iter(placements), None) if isinstance(request, AdmitProgram) else placements
-
-        def send_placements(_: object) -> None:
-            read = functools.partial(self.read, reply, find_placement)
-            # The later programs of a batch are placed while its admission commits, so they are in the next entry.
-            self.replica.read(read, lambda: self.redirect(reply)) if len(programs) > 1 else read()
-
-        if leader.is_awaiting_measurement(programs := _list_programs(request)):
-            self.redirect(reply)
-        else:
-            self.state.authorize_caller(request.caller_token_hash, request.user)
-            add_task = functools.partial(leader.decisions.admit_program, programs)
-            self._queue_call(reply, add_task, send_placements)
-
-    def _queue_call(
-        self, reply: Reply, add_task: Callable[[Callable[[Any], None]], None], send_result: Callable[[Any], None]
-    ) -> None:
-        """Ignore the retransmission of a queued request, so that a backlog does not multiply itself."""
-
-        def finish_call(result: object) -> None:
-            self._queued_calls.discard(call)
-            if isinstance(result, ProgramRefusedError):
-                reply.fail(result)
-            else:
-                send_result(result)
-
-        if (call := (reply.sender, reply.request_id)) not in self._queued_calls:
-            add_task(finish_call)
-            self._queued_calls.add(call)
 
     def _validate_drain(self, request: SetDrained) -> None:
         neighbors = self._model.testbed.neighbors
@@ -382,11 +307,3 @@ class CatalogService(ReplicatedService):
             raise InvalidInputError(
                 f"the testbed has no link between processors {request.link[0]} and {request.link[1]}"
             )
-
-
-def _list_programs(request: AdmitProgram | AdmitBatch) -> list[ScheduledProgram]:
-    if isinstance(request, AdmitProgram):
-        rows = [(request.program_id, request.demand, request.memory_bytes)]
-    else:
-        rows = [(item.program_id, request.demands[item.demand_index], item.memory_bytes) for item in request.members]
-    return [ScheduledProgram(key, request.user, demand, 0.0, memory_bytes=size) for key, demand, size in rows]

@@ -8,10 +8,10 @@ import msgspec
 from qlease.catalog.controllers.retention import compute_applied_period
 from qlease.catalog.controllers.shards import ShardFollower
 from qlease.catalog.leader import CatalogLeader
+from qlease.catalog.planning.reports import DeviceLoads, DeviceState
 from qlease.catalog.status import ClusterStatus, LinkSummary, ProcessorSummary, ShardSummary, UserSummary, WorkerSummary
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.catalog_api import MapProgress
-from qlease.scheduler.performance.network import Network
 
 # Summaries of devices are reused for this long per device, so that their share of the leader's CPU time is constant.
 _MAX_AGE_PER_DEVICE_NS = MILLISECOND
@@ -19,7 +19,7 @@ _MIN_CACHED_DEVICE_COUNT = 100
 
 
 class _DeviceSummaries(NamedTuple):
-    network: Network
+    state: DeviceState
     built_at_ns: int
     links: list[LinkSummary]
     processors: list[ProcessorSummary]
@@ -35,48 +35,58 @@ class StatusBuilder:
     def build_status(
         self, leader: CatalogLeader, progress: MapProgress, known_devices_version: str | None
     ) -> ClusterStatus:
-        network, now_ns, devices = leader.keeper.dispatcher.network, leader.environment.read_clock(), self._devices
+        now_ns, devices = leader.environment.read_clock(), self._devices
+        device_count = len(leader.testbed.links) + len(leader.testbed.processors)
         if (
             devices is None
-            or devices.network is not network
-            or network.resource_count < _MIN_CACHED_DEVICE_COUNT
-            or now_ns - devices.built_at_ns > _MAX_AGE_PER_DEVICE_NS * network.resource_count
+            or devices.state is not leader.devices
+            or device_count < _MIN_CACHED_DEVICE_COUNT
+            or now_ns - devices.built_at_ns > _MAX_AGE_PER_DEVICE_NS * device_count
         ):
-            links = _summarize_links(leader)
+            loads = leader.list_loads()
+            links = _summarize_links(leader, loads)
             processors = [
                 item
-                for item in _summarize_processors(leader, links)
+                for item in _summarize_processors(leader, links, loads)
                 if item.index not in leader.workers.retired_processors
             ]
-            devices = self._devices = _DeviceSummaries(network, now_ns, links, processors, _summarize_workers(leader))
+            devices = self._devices = _DeviceSummaries(
+                leader.devices, now_ns, links, processors, _summarize_workers(leader)
+            )
         status = _build_status(leader, devices, progress)
         is_known = status.devices_version == known_devices_version
         return msgspec.structs.replace(status, links=[], processors=[]) if is_known else status
 
 
 def _build_status(leader: CatalogLeader, devices: _DeviceSummaries, progress: MapProgress) -> ClusterStatus:
-    keeper, workers, table = leader.keeper, leader.workers, leader.keeper.table
-    shards = [_summarize_shard(shard) for shard in keeper.shards]
+    workers, counts = leader.workers, leader.list_counts()
+    active_counts, running_counts, refusal_counts = Counter[str](), Counter[str](), Counter[str]()
+    for item in counts:
+        active_counts.update(item.active_counts)
+        running_counts.update(item.running_counts)
+        refusal_counts.update(item.refusal_counts)
+    shards = [_summarize_shard(shard) for shard in leader.shards]
     counters: Counter[str] = Counter()
     for shard in shards:
         counters.update(shard.counters)
     rates = {name: leader.sum_rate(name) for name in counters}
-    suspended_count = sum(p.blocker is not None and p.blocker.resource == "devices" for p in table.list_waiting())
+    suspended_count = sum(item.suspended_count for item in counts)
     return ClusterStatus(
         leader=leader.environment.name,
-        time=keeper.read_time_s(),
+        time=leader.read_time_s(),
         map=progress,
         shards=shards,
         counters=dict(counters),
         rates=rates,
         goodput=rates.get("remote_operations", 0.0),
-        running_count=table.running_count,
-        queued_count=table.waiting_count - suspended_count,
+        running_count=running_counts.total(),
+        queued_count=active_counts.total() - running_counts.total() - suspended_count,
         suspended_count=suspended_count,
-        sampling_count=sum(progress.is_sampling for shard in keeper.shards for progress in shard.programs.values()),
-        running_limit=keeper.dispatcher.capacity.running_limit,
-        sampler_backlog_s=sum(leader.admission.conditions.sampler_backlogs_s.values()),
-        retention_s=compute_applied_period(leader.state.administration.retention, keeper.shards),
+        sampling_count=sum(progress.is_sampling for shard in leader.shards for progress in shard.programs.values()),
+        running_limit=leader.running_limit,
+        sampler_backlog_s=sum(leader.measure_backlog().sampling_costs_s.values())
+        / max(len(leader.layout.list_samplers()), 1),
+        retention_s=compute_applied_period(leader.state.administration.retention, leader.shards),
         devices_version=f"{leader.environment.name}/{devices.built_at_ns}",
         links=devices.links,
         processors=devices.processors,
@@ -90,13 +100,11 @@ def _build_status(leader: CatalogLeader, devices: _DeviceSummaries, progress: Ma
         drained_processors=sorted(leader.state.drained_processors),
         drained_links=sorted(leader.state.drained_links),
         users=[
-            UserSummary(
-                name=name, running_count=table.running_counts[name], queued_count=count - table.running_counts[name]
-            )
-            for name, count in table.active_counts.most_common()
+            UserSummary(name=name, running_count=running_counts[name], queued_count=count - running_counts[name])
+            for name, count in active_counts.most_common()
         ],
-        refusal_counts=dict(leader.decisions.refusal_counts),
-        recent_refusals=leader.decisions.refusal_log.list_refusals(),
+        refusal_counts=dict(refusal_counts),
+        recent_refusals=leader.refusal_log.list_refusals(),
     )
 
 
@@ -113,21 +121,21 @@ def _summarize_shard(shard: ShardFollower) -> ShardSummary:
     )
 
 
-def _summarize_links(leader: CatalogLeader) -> list[LinkSummary]:
-    load = leader.keeper.table.running_load
-    loads, backlogs_s = load.utilization.clip(min=0).tolist(), load.backlog_s.clip(min=0).tolist()
+def _summarize_links(leader: CatalogLeader, loads: list[DeviceLoads]) -> list[LinkSummary]:
+    utilization = {link: value for item in loads for link, value in zip(item.links, item.utilization, strict=True)}
+    backlogs_s = {link: value for item in loads for link, value in zip(item.links, item.backlogs_s, strict=True)}
     herald_rates = leader.workers.compute_herald_rates()
     return [
         LinkSummary(
             ends=link.ends,
             capacity=SECOND * link.success_probability / link.attempt_period_ns,
             herald_rate=herald_rates[index],
-            planned_load=loads[index],
-            backlog_s=backlogs_s[index],
+            planned_load=utilization.get(index, 0.0),
+            backlog_s=backlogs_s.get(index, 0.0),
             is_down=index in leader.workers.down_links,
             is_drained=link.ends in leader.state.drained_links,
         )
-        for index, link in enumerate(leader.keeper.dispatcher.network.testbed.links)
+        for index, link in enumerate(leader.testbed.links)
         if link.ends not in leader.workers.retired_links
     ]
 
@@ -144,9 +152,13 @@ def _count_occupied_slots(leader: CatalogLeader, links: list[LinkSummary]) -> di
     return counts
 
 
-def _summarize_processors(leader: CatalogLeader, links: list[LinkSummary]) -> list[ProcessorSummary]:
-    table = leader.keeper.table
-    program_counts = Counter(index for p in table.list_running() if p.plan for index in p.plan.placement.processors)
+def _summarize_processors(
+    leader: CatalogLeader, links: list[LinkSummary], loads: list[DeviceLoads]
+) -> list[ProcessorSummary]:
+    qubit_counts, program_counts = Counter[int](), Counter[int]()
+    for item in loads:
+        qubit_counts.update(dict(zip(item.processors, item.data_qubit_counts, strict=True)))
+        program_counts.update(dict(zip(item.processors, item.program_counts, strict=True)))
     occupied_counts = _count_occupied_slots(leader, links)
     return [
         ProcessorSummary(
@@ -154,13 +166,13 @@ def _summarize_processors(leader: CatalogLeader, links: list[LinkSummary]) -> li
             slot_count=spec.communication_qubits,
             occupied_slot_count=min(occupied_counts.get(index, 0.0), spec.communication_qubits),
             data_qubit_count=spec.data_qubits,
-            used_data_qubit_count=int(table.running_load.data_qubits[index]),
+            used_data_qubit_count=qubit_counts[index],
             program_count=program_counts[index],
             round_trip_ms=2 * spec.one_way_delay_ns / MILLISECOND,
             is_down=index in leader.workers.down_processors,
             is_drained=index in leader.state.drained_processors,
         )
-        for index, spec in enumerate(leader.keeper.dispatcher.network.testbed.processors)
+        for index, spec in enumerate(leader.testbed.processors)
     ]
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Sequence
@@ -21,7 +22,7 @@ from qlease.model.errors import (
     UnavailableError,
 )
 from qlease.model.program import FINAL_STATES, ProgramStatus
-from qlease.protocol.catalog_api import CatalogRequest, ChangeRequest
+from qlease.protocol.catalog_api import CatalogRequest, ChangeRequest, SchedulerRequest
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import (
@@ -38,6 +39,7 @@ from qlease.protocol.ledger_api import (
     RevokeCredentials,
 )
 from qlease.protocol.ordering import GetChangeCount
+from qlease.protocol.scheduler_choice import call_scheduler
 from qlease.runtime.rpc.client import AsyncRequestClient
 
 T = TypeVar("T")
@@ -68,6 +70,7 @@ class Backend:
         self._passed_owners: OrderedDict[str, int] = OrderedDict()
         # By shard count, a time at which every former owner had committed its seal.
         self._sealed_at: dict[int, float] = {}
+        self._call_indexes = itertools.count()
         self._load_layout(layout)
 
     def apply_map(self, cluster_map: ClusterMap) -> None:
@@ -89,8 +92,14 @@ class Backend:
     async def call_catalog(self, request: CatalogRequest, response_type: Any) -> Any:
         if isinstance(request, ChangeRequest):
             return await self._commit_change(request, response_type)
+
+        def call(nodes: list[str]) -> Awaitable[Any]:
+            return self.client.call(nodes, request, response_type, timeout_s=self._timeout_s)
+
         try:
-            return await self.client.call(self.catalog_replicas, request, response_type, timeout_s=self._timeout_s)
+            if isinstance(request, SchedulerRequest):
+                return await call_scheduler(call, self.layout, request, next(self._call_indexes))
+            return await call(self.catalog_replicas)
         except ProgramRefusedError as error:
             # Even a refusal as infeasible can rest on measured latencies.
             error.is_state_dependent = True

@@ -157,6 +157,10 @@ class EstimateProgram(CatalogRequest, frozen=True):
     user: str = ""
 
 
+# The catalog's leader answers these, or a region's scheduler; see `scheduler_choice`.
+SchedulerRequest = CheckAdmission | AdmitProgram | AdmitBatch | EstimateProgram
+
+
 class SetDrained(_Change, frozen=True):
     """Take a processor or a link out of service, or return it -> None."""
 

@@ -20,7 +20,8 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True)
     """What every node knows about the cluster, apart from addresses and credentials.
 
     `processor_workers` and `link_workers` give each device's worker index. The `*_count` fields of gateways, relays
-    and samplers are per coordinator. A spare has no devices until it adopts a dead worker.
+    and samplers are per coordinator. A spare has no devices until it adopts a dead worker. Unless the
+    layout `has_regional_schedulers`, the catalog's leader schedules every program.
 
     The cluster map changes a layout, and keeps that of the cluster file as `origin`. `generation` counts the changes of
     shards and devices. A worker takes leases only of its own generation, whose run numbers begin at `first_run`.
@@ -47,6 +48,7 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True)
     generation: int = 0
     first_run: int = 0
     removed_replicas: tuple[str, ...] = ()
+    has_regional_schedulers: bool = False
     origin: "Layout | None" = None
 
     @property
@@ -97,6 +99,14 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True)
         regions = {controller: index for index, controller in enumerate(sorted(set(self.processor_controllers)))}
         return tuple(regions[controller] for controller in self.processor_controllers)
 
+    @functools.cached_property
+    def sorted_processor_regions(self) -> tuple[int, ...]:
+        return tuple(sorted(self.processor_regions))
+
+    @property
+    def region_count(self) -> int:
+        return 1 + self.sorted_processor_regions[-1]
+
     def get_run_controller(self, processors: Iterable[int]) -> int:
         """Return the worker that schedules a run on `processors`, which include those that its routes pass."""
         controllers = {self.processor_controllers[processor] for processor in processors}
@@ -146,6 +156,16 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True)
         stride = 1 + shard // count % max(count - 1, 1)
         return [replicas[(shard + rank * stride) % count] for rank in range(count)]
 
+    def rank_schedulers(self, region: int) -> list[str]:
+        """Return the nodes that may schedule `region`, the preferred one first. No minority of coordinators has all."""
+        count = self.coordinator_count
+        stride = 1 + region // count % max(count - 1, 1)
+        return [f"scheduler-{region}-c{(region + rank * stride) % count}" for rank in range(count // 2 + 1)]
+
+    def list_schedulers(self) -> list[str]:
+        regions = range(self.region_count * self.has_regional_schedulers)
+        return [name for region in regions for name in self.rank_schedulers(region)]
+
     def list_gateways(self) -> list[str]:
         return self._list_per_coordinator("gateway", self.gateway_count)
 
@@ -158,7 +178,7 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True)
 
     def list_node_names(self) -> list[str]:
         """Return every node in start order: the roles that are slowest to start come first."""
-        services = [*self.list_gateways(), *self.list_replicas(), *self.list_samplers()]
+        services = [*self.list_gateways(), *self.list_replicas(), *self.list_schedulers(), *self.list_samplers()]
         return services + self.list_relays() + self.list_workers() + self.list_spares()
 
     def get_shard(self, program_id: str) -> int:
@@ -192,12 +212,12 @@ def get_worker_name(index: int) -> str:
 
 
 def get_role(node_name: str) -> str:
-    """Return `gateway`, `relay`, `catalog`, `ledger`, `sampler`, `worker` or `spare`."""
+    """Return `gateway`, `relay`, `catalog`, `scheduler`, `ledger`, `sampler`, `worker` or `spare`."""
     return node_name.partition("-")[0]
 
 
 def get_node_index(node_name: str) -> int:
-    """Return the index of a worker, the shard of a ledger replica, or a node's index within its coordinator."""
+    """Return a worker's index, a ledger replica's shard, a scheduler's region, or a node's index in its coordinator."""
     return int(node_name.split("-")[1])
 
 

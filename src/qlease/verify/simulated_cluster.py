@@ -12,6 +12,7 @@ from typing import Any, Final, NamedTuple, cast
 import msgspec
 
 from qlease.catalog.controllers.failover import CatalogNode
+from qlease.catalog.regional.node import create_scheduler_node
 from qlease.catalog.service import CatalogService
 from qlease.catalog.status import ClusterStatus
 from qlease.cluster.config import list_replica_groups
@@ -161,7 +162,13 @@ class SimulatedCluster:
         self._node_types = node_types or NodeTypes()
         self._disk_random = Random(f"{seed}/disk")
         self._created_users: set[str] = set()
-        for name in [*self.disks, *layout.list_relays(), *layout.list_workers(), *layout.list_spares()]:
+        for name in [
+            *self.disks,
+            *layout.list_schedulers(),
+            *layout.list_relays(),
+            *layout.list_workers(),
+            *layout.list_spares(),
+        ]:
             self.simulator.add_node(name, self._create_node)
         self.client = SimulatedClient(self.simulator, layout.list_gateways(), create_gateway=self._create_node)
         self._has_gateways = create_gateway is not None
@@ -386,6 +393,8 @@ class SimulatedCluster:
         role, types = get_role(process.name), self._node_types
         if role == "relay":
             return RoutedNode(process, layout, lambda environment: types.relay(environment, layout))
+        if role == "scheduler":
+            return create_scheduler_node(process, layout, has_real_hosts=False)
         if role in DEVICE_ROLES:
             return WorkerHost(process, layout, partial(self._create_worker, process))
         storage = self.storages[process.name] = MemoryStorage(

@@ -62,7 +62,7 @@ class CatalogNode(RoutedNode[CatalogService]):
             if self._mover is None:
                 grace_ticks = _START_TICKS - leader.uptime_ns // self._tick_ns
                 self._mover = _WorkerMover(self, self.maps.current.layout, grace_ticks, leader.avoided_node_ticks)
-            shards = leader.keeper.shards
+            shards = leader.shards
             statuses = leader.workers.list_statuses(only_fresh=True)
             self._mover.record_silences(leader.workers.silence_reporters)
             self._mover.run_tick(statuses, leader.workers.disconnected_workers, [item.get_leader() for item in shards])

@@ -197,7 +197,7 @@ class MapController:
             return
         layout = change.other_layout
         if layout.generation != current.layout.generation:
-            next_runs = [shard.status.next_run for shard in leader.keeper.shards if shard.status]
+            next_runs = [shard.status.next_run for shard in leader.shards if shard.status]
             layout = replace(layout, first_run=max(current.layout.first_run, *next_runs) + _RUN_MARGIN)
         _logger.info("switching to the layout of the change `%s`", change.description)
         switching = replace(change, phase="switching", other_layout=current.layout)
@@ -262,7 +262,7 @@ class MapController:
                 leader = self._get_leader()
                 reachable = {
                     shard.index
-                    for shard in (leader.keeper.shards if leader else ())
+                    for shard in (leader.shards if leader else ())
                     if shard.status
                     and shard.is_reachable
                     and shard.status.last_testbed_version >= other.testbed_version

@@ -1,26 +1,25 @@
-"""Keeps the leader's program table, the replicated records and the shards in agreement."""
+"""Keeps a scheduler's program table, the replicated records and the shards in agreement."""
 
+import abc
 import logging
-import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from qlease.catalog.controllers.sampling_backlog import SamplingBacklog
 from qlease.catalog.controllers.shards import ShardFollower
 from qlease.catalog.controllers.timeouts import TimeoutMonitor
-from qlease.catalog.state.machine import CatalogEntry, CatalogState, PutProgram, RemovePrograms, encode_command
-from qlease.model.program import Demand
+from qlease.catalog.state.entry import CatalogEntry
+from qlease.model.errors import QleaseError
+from qlease.model.program import Placement
 from qlease.model.time_units import MICROSECOND, SECOND
-from qlease.protocol.catalog_api import ADMISSION_LAPSE_S
+from qlease.protocol.catalog_api import ADMISSION_LAPSE_S, User
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import LostProgram, PlaceProgram, ProgramDemand, ProgramProgress
 from qlease.protocol.node import Environment
-from qlease.raft.replica import Replica
 from qlease.runtime.rpc.client import RequestClient
 from qlease.scheduler.admission.memory import MemoryBudget
 from qlease.scheduler.admission.sampling_deadlines import DeadlineJob
 from qlease.scheduler.performance.network import IntArray, Network
-from qlease.scheduler.placement.affinity import ShardHomes
-from qlease.scheduler.placement.planner import Plan, Steps, measure_placement
+from qlease.scheduler.placement.planner import Steps, measure_placement
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.dispatch import Dispatcher
 from qlease.scheduler.reservations.program import ScheduledProgram, State
@@ -32,36 +31,34 @@ _MIN_PROGRESS_STEP = 0.05
 _MAX_PROGRESS_STEP = 0.2
 _PROGRESS_STEP_PER_PROGRAM = 0.00025
 _DEADLINE_PROGRESS_STEP = 0.005
-# The records of released programs are removed with the next admission, or after this long, which saves a log entry.
-_REMOVAL_DELAY_S = 0.2
 
 _logger = logging.getLogger(__name__)
 
 
-class ProgramKeeper:
+class ProgramKeeper(abc.ABC):
     """The table changes at once, so the next decision sees it. A shard learns of a change only after it commits.
 
     `needs_dispatch` is set whenever a waiting program may have become able to start.
 
     A placement version is at least the log time in microseconds, so two admissions of one ID never share a version.
     A shard that reports a record's version therefore has that record's demand and placement.
+
+    A subclass writes the records. Its shards' statuses omit `reported_workers`, as in `ShardFollower`.
     """
 
     def __init__(
         self,
         environment: Environment,
         layout: Layout,
-        replica: Replica,
-        state: CatalogState,
+        users: Mapping[str, User],
         client: RequestClient,
         network: Network,
         policy: PlacementPolicy,
+        reported_workers: set[int],
     ) -> None:
-        self.table = ProgramTable(network, state.users)
+        self.table = ProgramTable(network, users)
         self.memory = MemoryBudget(self.table, self.get_shard_index)
-        self._homes = ShardHomes(network, layout.shard_count)
         self.dispatcher = Dispatcher(network, policy, self.table, self._handle_placement_change, self._get_home)
-        reported_workers: set[int] = set()
         self.shards = [
             ShardFollower(environment, layout, client, index, self, reported_workers)
             for index in range(layout.shard_count)
@@ -71,12 +68,8 @@ class ProgramKeeper:
         self.dispatcher.quota_gate.sampling_counts = self.sampling.counts
         self.needs_dispatch = True
         self._layout = layout
-        self._replica = replica
-        self._state = state
         self._lapse_s = ADMISSION_LAPSE_S * max(layout.testbed.time_scale, 1.0)
         self._versions: dict[str, int] = {}
-        self._released_ids: list[str] = []
-        self._removal_due_s = math.inf
         self._shard_ids: list[set[str]] = [set() for _ in self.shards]
         # The admitted programs that a former owner of their ID stores.
         self._former_owners: dict[str, int] = {}
@@ -85,52 +78,46 @@ class ProgramKeeper:
         owner = self._former_owners.get(program_id)
         return self._layout.get_shard(program_id) if owner is None else owner
 
-    @property
-    def is_fetching_sampling_programs(self) -> bool:
-        """Whether a reachable shard has reported a sampling program that `sampling` does not count yet."""
-        return any(
-            progress.is_sampling and program_id not in self.sampling
-            for shard in self.shards
-            if shard.is_reachable
-            for program_id, progress in shard.programs.items()
-        )
+    @abc.abstractmethod
+    def owns_program(self, program_id: str) -> bool: ...
 
-    def list_unfinished_demands(self) -> list[Demand]:
-        return [program.demand for program in self.table.programs.values()] + self.sampling.list_demands()
+    @abc.abstractmethod
+    def list_unfinished_programs(self, shard: int, min_age_s: float) -> list[LostProgram] | None: ...
+
+    @abc.abstractmethod
+    def authorize_caller(self, token_hash: bytes | None, user: str) -> None:
+        """Raise if `token_hash` is known not to allow a submission of `user`."""
+
+    @abc.abstractmethod
+    def read_records(self, on_ready: Callable[[], None], on_abort: Callable[[], None]) -> None:
+        """Call `on_ready` once every change so far has committed."""
+
+    @abc.abstractmethod
+    def commit_admission(
+        self,
+        programs: Sequence[ScheduledProgram],
+        token_hash: bytes | None,
+        on_commit: Callable[[], None],
+        on_error: Callable[[QleaseError | None], None],
+    ) -> None:
+        """Replicate the new ones of `programs`, which admission has just added to the table.
+
+        `on_error` gets a refusal, or None if the request must be repeated.
+        """
 
     def request_dispatch(self) -> None:
         self.needs_dispatch = True
 
     def read_time_s(self) -> float:
-        return self._replica.read_log_time() / SECOND
+        return self._read_log_time() / SECOND
 
-    def restore_programs(self, find_plan: Callable[[CatalogEntry], Plan | None]) -> Steps[None]:
-        """Fill the table from the replicated records. `find_plan` may know a record's plan."""
-        for index, record in enumerate(list(self._state.programs.values())):
-            program = ScheduledProgram(record.program_id, record.user, record.demand, record.admitted_at_s)
-            program.delay_allowance_ns, program.renewed_at_s = record.delay_allowance_ns, self.read_time_s()
-            state = State.SUSPENDED if record.version else State.QUEUED
-            if record.placement is not None:
-                program.plan = find_plan(record) or (
-                    yield from measure_placement(self.dispatcher.network, record.demand, record.placement)
-                )
-                state = State.RUNNING
-            self.dispatcher.add_program(program, state)
-            self.dispatcher.quota_gate.add_program(program)
-            if self._layout.former_shard_counts:
-                self._former_owners[program.id] = (
-                    self._layout.list_owners(program.id)[0] if record.shard is None else record.shard
-                )
-            self._track_program(program.id, record.version)
+    def restore_programs(self, records: list[CatalogEntry]) -> Steps[None]:
+        for index, record in enumerate(records):
+            yield from self._restore_program(record)
             if index % 16 == 15:
                 yield
         if self._layout.device_version > 1:
             self.dispatcher.suspend_unfit_programs(self.read_time_s())
-
-    def commit_admission(self, program: ScheduledProgram) -> None:
-        """Replicate a program that admission has added to the table, unless its start has already done so."""
-        if program.id not in self._versions:
-            self._commit_program(program, 0)
 
     def renew_admissions(self, program_ids: Iterable[str]) -> None:
         for program_id in program_ids:
@@ -145,7 +132,7 @@ class ProgramKeeper:
         return record.build_request()
 
     def get_committed_record(self, program_id: str) -> CatalogEntry | None:
-        record = self._state.programs.get(program_id)
+        record = self._get_record(program_id)
         return record if record is not None and record.version == self._versions.get(program_id) else None
 
     def handle_status(self, shard: ShardFollower) -> None:
@@ -159,6 +146,8 @@ class ProgramKeeper:
         released = []
         for program_id in sorted(self._shard_ids[shard.index]):
             program, progress = self.table.programs[program_id], shard.programs.get(program_id)
+            if program.is_guest and (progress is None or progress.is_sampling):
+                continue
             if progress is None:
                 has_lapsed = can_lapse and max(program.admitted_at_s, program.renewed_at_s) < lapsed_before_s
                 if has_lapsed or program_id in shard.departed_ids:
@@ -169,32 +158,10 @@ class ProgramKeeper:
                 released.append(program)
             else:
                 self._update_progress(program, progress, step)
-        for program_id in shard.departed_ids:
-            self.sampling.remove_program(program_id)
-            self.dispatcher.deadlines.sampling.remove_ready_job(program_id)
-        for program_id, progress in shard.programs.items():
-            if progress.is_sampling and program_id not in self.sampling:
-                shard.fetch_sampling_demand(program_id, self._add_sampling_program)
         if released:
-            self._release_programs(released)
-        if self.read_time_s() >= self._removal_due_s:
-            self._commit_removals()
+            self._release_programs(released, shard)
         assert shard.status is not None
         self.memory.update_shard(shard.index, shard.status.memory, shard.programs)
-
-    def list_unfinished_programs(self, shard: int, min_age_s: float) -> list[LostProgram]:
-        programs = {
-            program_id: (program.user, self.read_time_s() - program.age_s, program.demand)
-            for program_id, program in self.sampling.list_programs()
-            if program_id in self.shards[shard].programs
-        }
-        for program_id in sorted(self._shard_ids[shard]):
-            if (admitted := self.table.programs[program_id]).admitted_at_s <= self.read_time_s() - min_age_s:
-                programs[program_id] = admitted.user, admitted.admitted_at_s, admitted.demand
-        return [
-            LostProgram(program_id, user, round(1e6 * time_s), demand.operation_count, demand.remote_operation_count)
-            for program_id, (user, time_s, demand) in programs.items()
-        ]
 
     def handle_demand(self, progress: ProgramProgress, demand: ProgramDemand) -> None:
         known = self.table.programs.get(progress.program_id)
@@ -212,12 +179,48 @@ class ProgramKeeper:
         self._commit_program(program, self._choose_version(version) if version else 0)
         self.needs_dispatch = True
 
+    @abc.abstractmethod
+    def _read_log_time(self) -> int: ...
+
+    @abc.abstractmethod
+    def _get_record(self, program_id: str) -> CatalogEntry | None: ...
+
+    @abc.abstractmethod
+    def _write_record(self, program: ScheduledProgram, record: CatalogEntry) -> None:
+        """Replicate `record`, and then reconcile the program's shard."""
+
+    @abc.abstractmethod
+    def _release_programs(self, programs: list[ScheduledProgram], shard: ShardFollower) -> None:
+        """Remove `programs`, which no longer use the testbed."""
+
+    @abc.abstractmethod
+    def _get_home(self, program_id: str) -> IntArray | None:
+        """Return the distances from the processors near which a program should run. That of an estimate has no ID."""
+
+    def _get_held_placement(self, record: CatalogEntry) -> Placement | None:
+        return record.placement
+
+    def _restore_program(self, record: CatalogEntry) -> Steps[None]:
+        program = ScheduledProgram(record.program_id, record.user, record.demand, record.admitted_at_s)
+        program.delay_allowance_ns, program.renewed_at_s = record.delay_allowance_ns, self.read_time_s()
+        state = State.SUSPENDED if record.version else State.QUEUED
+        if (placement := self._get_held_placement(record)) is not None:
+            program.plan = yield from measure_placement(self.dispatcher.network, record.demand, placement)
+            state = State.RUNNING
+        self.dispatcher.add_program(program, state)
+        self.dispatcher.quota_gate.add_program(program)
+        if self._layout.former_shard_counts:
+            self._former_owners[program.id] = record.get_shard(self._layout)
+        self._track_program(program.id, record.version)
+
     def _locate_programs(self, shard: ShardFollower) -> None:
         """A program that is submitted while shards are added can be created by either owner of its ID."""
         for program_id in sorted({*shard.programs, *shard.departed_ids} - self._shard_ids[shard.index]):
             if program_id in self._versions:
                 self._set_owner(program_id, shard)
-                self._commit_program(self.table.programs[program_id], self._versions[program_id])
+                self._track_program(program_id, self._versions[program_id])
+                if self.owns_program(program_id):
+                    self._commit_program(self.table.programs[program_id], self._versions[program_id])
 
     def _set_owner(self, program_id: str, shard: ShardFollower) -> None:
         self._shard_ids[self.get_shard_index(program_id)].discard(program_id)
@@ -230,6 +233,10 @@ class ProgramKeeper:
             job = DeadlineJob(program_id, program.demand, now_s - program.age_s + deadline_s)
             self.dispatcher.deadlines.sampling.add_ready_job(job, now_s)
 
+    def _remove_sampling_program(self, program_id: str) -> None:
+        self.sampling.remove_program(program_id)
+        self.dispatcher.deadlines.sampling.remove_ready_job(program_id)
+
     def _update_progress(self, program: ScheduledProgram, progress: ProgramProgress, step: float) -> None:
         demand = program.demand
         program.acknowledged_count = progress.acknowledged_operation_count
@@ -241,41 +248,40 @@ class ProgramKeeper:
             fraction, step = max(fraction, remote_fraction, progress.remaining_path_fraction), _DEADLINE_PROGRESS_STEP
         if abs(fraction - program.remaining_fraction) >= step:
             self.table.set_remaining_fraction(program, max(fraction, 0.0))
-        if progress.placement_version > self._versions[program.id]:
+        if progress.placement_version > self._versions[program.id] and not program.is_guest:
             self._commit_program(program, self._choose_version(progress.placement_version))
 
-    def _release_programs(self, programs: list[ScheduledProgram]) -> None:
-        for program in programs:
-            shard = self._get_shard(program.id)
-            self.dispatcher.remove_program(program)
-            del self._versions[program.id]
-            self._shard_ids[shard.index].discard(program.id)
-            self._former_owners.pop(program.id, None)
-            shard.forget_program(program.id)
-        self._released_ids += (program.id for program in programs)
-        self._removal_due_s = min(self._removal_due_s, self.read_time_s() + _REMOVAL_DELAY_S)
+    def _forget_program(self, program: ScheduledProgram, *, is_charged: bool = True) -> None:
+        shard = self._get_shard(program.id)
+        self.dispatcher.remove_program(program, is_charged=is_charged)
+        del self._versions[program.id]
+        self._shard_ids[shard.index].discard(program.id)
+        self._former_owners.pop(program.id, None)
+        shard.forget_program(program.id)
         self.needs_dispatch = True
-
-    def _commit_removals(self) -> None:
-        if self._released_ids:
-            self._replica.propose(encode_command(RemovePrograms(self._released_ids)))
-        self._released_ids, self._removal_due_s = [], math.inf
 
     def _restart_program(self, program: ScheduledProgram) -> None:
         _logger.warning("restarting program %s, whose run commits nothing", program.id)
         self.dispatcher.restart_program(program, self.read_time_s())
 
     def _handle_placement_change(self, program: ScheduledProgram) -> None:
-        self._commit_program(program, self._choose_version(self._versions.get(program.id, 0)))
+        """The start of a new program is committed with its admission."""
+        if program.id in self._versions:
+            self._commit_program(program, self._choose_version(self._versions[program.id]))
 
     def _choose_version(self, previous_version: int) -> int:
-        return max(previous_version + 1, self._replica.read_log_time() // MICROSECOND)
+        return max(previous_version + 1, self._read_log_time() // MICROSECOND)
 
     def _commit_program(self, program: ScheduledProgram, version: int) -> None:
-        self._commit_removals()
+        self._write_record(program, self._build_record(program, version))
+
+    def _build_first_record(self, program: ScheduledProgram) -> CatalogEntry:
+        return self._build_record(program, self._choose_version(0) if program.is_running else 0)
+
+    def _build_record(self, program: ScheduledProgram, version: int) -> CatalogEntry:
         self._track_program(program.id, version)
         placement = program.plan.placement if program.plan is not None and program.is_running else None
-        record = CatalogEntry(
+        return CatalogEntry(
             program.id,
             program.user,
             program.demand,
@@ -285,16 +291,10 @@ class ProgramKeeper:
             program.delay_allowance_ns,
             self.get_shard_index(program.id),
         )
-        shard = self._get_shard(program.id)
-        self._replica.propose(encode_command(PutProgram(record)), lambda _: shard.reconcile_program(record.program_id))
 
     def _track_program(self, program_id: str, version: int) -> None:
         self._versions[program_id] = version
         self._shard_ids[self.get_shard_index(program_id)].add(program_id)
-
-    def _get_home(self, program_id: str) -> IntArray | None:
-        """Return the distances from the home of the program's shard. The program of an estimate has no ID."""
-        return self._homes.get_hop_counts(self._layout.get_shard(program_id)) if program_id else None
 
     def _get_shard(self, program_id: str) -> ShardFollower:
         return self.shards[self.get_shard_index(program_id)]

@@ -3,7 +3,6 @@
 import logging
 from collections.abc import Sequence
 
-from qlease.catalog.controllers.archive import reconcile_archive_policy
 from qlease.catalog.controllers.shards import ShardFollower
 from qlease.catalog.state.machine import AdoptRetention, CatalogState, ConfirmRetention, encode_command
 from qlease.protocol.catalog_api import Retention, find_shortest_period
@@ -15,7 +14,6 @@ _logger = logging.getLogger(__name__)
 
 def reconcile_retention(replica: Replica, state: CatalogState, shards: Sequence[ShardFollower]) -> None:
     """Take the next step. Whatever fails is repeated by the next call."""
-    reconcile_archive_policy(replica, state, shards)
     retention = state.administration.retention
     statuses = [shard.status for shard in shards if shard.status is not None]
     last_version = max((status.retention_version for status in statuses), default=0)

@@ -4,8 +4,9 @@ from collections import deque
 from collections.abc import Callable, Set
 from typing import Any, Protocol
 
-from qlease.catalog.state.machine import CatalogEntry
+from qlease.catalog.state.entry import CatalogEntry
 from qlease.model.errors import QleaseError
+from qlease.model.program import Demand
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.layout import Layout
 from qlease.protocol.layout_history import AddTestbed, LayoutHistory
@@ -36,14 +37,26 @@ _CALL_TIMEOUT_NS = 3 * SECOND
 _RATE_WINDOW_NS = SECOND
 
 
+def build_lost_program(program_id: str, user: str, admitted_at_s: float, demand: Demand) -> LostProgram:
+    return LostProgram(
+        program_id, user, round(1e6 * admitted_at_s), demand.operation_count, demand.remote_operation_count
+    )
+
+
 class ShardListener(Protocol):
+    def owns_program(self, program_id: str) -> bool:
+        """Return whether this listener decides the placement of a program, or would adopt it."""
+
     def get_committed_record(self, program_id: str) -> CatalogEntry | None:
         """Return the replicated record of a program that is still admitted."""
 
     def handle_status(self, shard: "ShardFollower") -> None: ...
 
-    def list_unfinished_programs(self, shard: int, min_age_s: float) -> list[LostProgram]:
-        """Return the programs of `shard` that were admitted `min_age_s` ago or earlier, unless they have finished."""
+    def list_unfinished_programs(self, shard: int, min_age_s: float) -> list[LostProgram] | None:
+        """Return the programs of `shard` that were admitted `min_age_s` ago or earlier, unless they have finished.
+
+        None leaves that to another listener.
+        """
 
     def handle_demand(self, progress: ProgramProgress, demand: ProgramDemand) -> None:
         """Accept what the shard itself stores for a program, which may be unknown or differ from its admission."""
@@ -81,7 +94,7 @@ class ShardFollower:
         self._time_scale = max(layout.testbed.time_scale, 1.0)
         self._is_polling = False
         self._pending_types: set[type] = set()
-        self._poll_interval_ns = POLL_INTERVAL_PER_SHARD_NS * layout.shard_count
+        self._poll_interval_ns = min(POLL_INTERVAL_PER_SHARD_NS * layout.shard_count, POLL_WAIT_MS * MILLISECOND)
         self._next_poll_ns = self._created_at_ns
         self.is_long_polled = self._poll_interval_ns < POLL_WAIT_MS * MILLISECOND
         self._wait_ms = POLL_WAIT_MS * self.is_long_polled
@@ -142,8 +155,8 @@ class ShardFollower:
 
     def reconcile_program(self, program_id: str) -> None:
         """Send the next request, if any, that brings a program in this shard to its committed placement."""
-        progress = self.programs.get(program_id)
-        if progress is None or progress.is_sampling or program_id in self._pending_ids:
+        progress = self._find_own_progress(program_id)
+        if progress is None or program_id in self._pending_ids:
             return
         record = self._listener.get_committed_record(program_id)
         if record is not None and record.version and record.version == progress.placement_version:
@@ -163,8 +176,8 @@ class ShardFollower:
         if self.status is not None and self.status.last_testbed_version < layouts.last_version:
             self.send_unless_pending(AddTestbed(layouts.later_versions[self.status.last_testbed_version - 1]))
 
-    def fetch_sampling_demand(self, program_id: str, on_success: Callable[[str, ProgramDemand], None]) -> None:
-        """Ask for the demand of a program that an earlier leader has released, unless it finishes meanwhile."""
+    def fetch_demand(self, program_id: str, on_success: Callable[[str, ProgramDemand], None]) -> None:
+        """Ask for the demand of a program that has no record, unless it finishes meanwhile."""
 
         def handle_result(result: ProgramDemand | QleaseError) -> None:
             self._pending_ids.discard(program_id)
@@ -183,6 +196,10 @@ class ShardFollower:
         if type(request) not in self._pending_types:
             self._pending_types.add(type(request))
             self._call(request, None, lambda _: self._pending_types.discard(type(request)))
+
+    def _find_own_progress(self, program_id: str) -> ProgramProgress | None:
+        progress = self.programs.get(program_id)
+        return progress if progress and not progress.is_sampling and self._listener.owns_program(program_id) else None
 
     def _claim_workers(self, workers: set[int]) -> None:
         """Make this shard the source of the statuses of those `workers` that have no other."""
@@ -227,11 +244,11 @@ class ShardFollower:
         def handle_result(result: object) -> None:
             self._is_polling = False
             if not isinstance(result, QleaseError):
-                self._lost_ids = {program.program_id for program in programs}
+                self._lost_ids = {program.program_id for program in programs or ()}
 
-        self._is_polling = True
-        programs = self._listener.list_unfinished_programs(self.index, recovery_age_ns / SECOND)
-        self._call(RecordLosses(programs), None, handle_result)
+        if (programs := self._listener.list_unfinished_programs(self.index, recovery_age_ns / SECOND)) is not None:
+            self._is_polling = True
+            self._call(RecordLosses(programs), None, handle_result)
 
     def _handle_demand(self, request: GetDemand, demand: ProgramDemand) -> None:
         self._confirmed_ids.add(request.program_id)
@@ -247,8 +264,7 @@ class ShardFollower:
     ) -> None:
         def handle_result(result: object) -> None:
             self._pending_ids.discard(program_id)
-            progress = self.programs.get(program_id)
-            if not isinstance(result, QleaseError) and progress is not None and not progress.is_sampling:
+            if not isinstance(result, QleaseError) and self._find_own_progress(program_id) is not None:
                 on_success(request, result)
 
         self._pending_ids.add(program_id)

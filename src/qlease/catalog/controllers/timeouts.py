@@ -59,7 +59,8 @@ class TimeoutMonitor:
         elapsed_s, self._unchecked_s = self._unchecked_s, 0.0
         self._stalls = {program: stall for program, stall in self._stalls.items() if program.id in self._table.programs}
         for program in self._table.list_running():
-            self._check_progress(program, elapsed_s)
+            if not program.is_guest:
+                self._check_progress(program, elapsed_s)
 
     def _check_progress(self, program: ScheduledProgram, elapsed_s: float) -> None:
         """A move or a deferral stops the clock and does not reset it, so a program that moves often also ends.

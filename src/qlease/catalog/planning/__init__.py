@@ -1,1 +1,1 @@
-"""Runs the scheduler in short steps, on the leader or on its followers."""
+"""One scheduler's requests and tasks, whether it runs in the catalog's leader or on a node of its own."""

@@ -1,25 +1,23 @@
-"""The leader's queue of admissions, estimates and starts of waiting programs."""
+"""A scheduler's queue of admissions, estimates and starts of waiting programs."""
 
 import contextlib
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 
 from qlease.catalog.controllers.programs import ProgramKeeper
-from qlease.catalog.messages import PlanItem
-from qlease.catalog.planning.delegation import BATCH_SIZE, PlanDelegator
 from qlease.catalog.planning.tasks import TaskQueue
 from qlease.catalog.refusal_log import RefusalLog
-from qlease.model.errors import ProgramRefusedError
+from qlease.model.errors import ProgramRefusedError, QleaseError
 from qlease.model.fair_share import exceeds_share
 from qlease.model.program import Demand
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.estimates import AdmissionEstimate
-from qlease.raft.replica import Replica
+from qlease.protocol.node import Environment
 from qlease.scheduler.admission.conditions import build_refusal
 from qlease.scheduler.admission.decision import Admission
 from qlease.scheduler.admission.estimate import build_estimate
-from qlease.scheduler.placement.planner import Plan, Steps, is_costly_to_plan
-from qlease.scheduler.reservations.program import ProposedPlan, ScheduledProgram
+from qlease.scheduler.placement.planner import Steps, is_costly_to_plan
+from qlease.scheduler.reservations.program import ScheduledProgram
 
 MAX_TASK_COUNT = 1024
 # That many absorb a burst, but a lasting backlog only adds latency and retransmissions. So once this many tasks have
@@ -30,24 +28,22 @@ STANDING_DURATION_NS = 2 * SECOND
 _STEPS_PER_TASK = 4
 _MAX_TURN_STEP_COUNT = 64
 _MAX_TURN_NS = 6 * MILLISECOND
-# Beyond this many tasks no further proposals are requested, because they would expire in the queue.
-_MAX_PROPOSED_TASK_COUNT = 2 * BATCH_SIZE
 
 
 class DecisionQueue:
-    """Each decision is a task. One that needs a plan first waits for a follower's proposal, where followers plan."""
+    """Each decision is a task."""
 
-    def __init__(self, replica: Replica, keeper: ProgramKeeper, admission: Admission, refusal_log: RefusalLog) -> None:
+    def __init__(
+        self, environment: Environment, keeper: ProgramKeeper, admission: Admission, refusal_log: RefusalLog
+    ) -> None:
         self.tasks = TaskQueue()
-        self.delegator = PlanDelegator(replica, keeper.dispatcher)
         self.refusal_counts: Counter[str] = Counter()
         self.refusal_log = refusal_log
-        self._environment = replica.environment
+        self._environment = environment
         self._keeper = keeper
         self._admission = admission
         self._is_dispatching = False
         self._backlog_since_ns: int | None = None
-        keeper.dispatcher.request_proposal = self._request_start_proposal
 
     @property
     def has_work(self) -> bool:
@@ -60,14 +56,12 @@ class DecisionQueue:
         return is_needed and not self._is_dispatching
 
     def run_tasks(self) -> None:
-        """Run one turn's steps. Followers get their batches before and after, so that they plan meanwhile."""
+        """Run one turn's steps."""
         if self._is_dispatch_due:
             self._is_dispatching = True
             self.tasks.add_task(self._dispatch_programs(), is_urgent=True)
-        self._send_batches()
         self._run_steps()
-        self._send_batches()
-        if self.tasks.count_prompt_tasks() + len(self.delegator.jobs) < STANDING_TASK_COUNT:
+        if self.tasks.count_prompt_tasks() < STANDING_TASK_COUNT:
             self._backlog_since_ns = None
         elif self._backlog_since_ns is None:
             self._backlog_since_ns = self._environment.read_clock()
@@ -80,19 +74,18 @@ class DecisionQueue:
     def admit_program(
         self, programs: Sequence[ScheduledProgram], callback: Callable[[ProgramRefusedError | None], None]
     ) -> None:
-        """Decide a program or a batch in a task. If it is admitted, the records are proposed when `callback` runs."""
+        """Decide a program or a batch in a task. If it is admitted, `callback` must commit it."""
         program = programs[0]
         with self._record_refusals(program.user):
             self._check_task_count(program.user)
+        self.admit_reserved_program(programs, callback)
 
-        def add_task() -> None:
-            self.tasks.add_task(
-                self._admit_program(programs, callback), program.user, is_slow=is_costly_to_plan(program.demand)
-            )
-
-        will_wait = self._keeper.dispatcher.capacity.check_running_count() is not None
-        if program.id in self._keeper.table.programs or not self._request_proposal(program, will_wait, add_task):
-            add_task()
+    def admit_reserved_program(
+        self, programs: Sequence[ScheduledProgram], callback: Callable[[ProgramRefusedError | None], None]
+    ) -> None:
+        """Like `admit_program`, but whatever the number of tasks, because another region holds devices meanwhile."""
+        user, demand = programs[0].user, programs[0].demand
+        self.tasks.add_task(self._admit_program(programs, callback), user, is_slow=is_costly_to_plan(demand))
 
     def estimate_program(
         self, user: str, demand: Demand, callback: Callable[[AdmissionEstimate | ProgramRefusedError], None]
@@ -100,9 +93,11 @@ class DecisionQueue:
         self._check_task_count(user)
         self.tasks.add_task(self._estimate_program(user, demand, callback), user, is_slow=is_costly_to_plan(demand))
 
-    def _send_batches(self) -> None:
-        if len(self.tasks) <= _MAX_PROPOSED_TASK_COUNT:
-            self.delegator.send_batches()
+    def record_refusal(self, user: str, error: QleaseError) -> None:
+        if isinstance(error, ProgramRefusedError):
+            resource = error.resource or "infeasible"
+            self.refusal_counts[resource] += 1
+            self.refusal_log.add_refusal(user, resource, self._keeper.read_time_s(), error.message)
 
     def _run_steps(self) -> None:
         end_ns = self._environment.read_clock() + _MAX_TURN_NS
@@ -112,24 +107,11 @@ class DecisionQueue:
                 return
 
     def _check_task_count(self, user: str) -> None:
-        jobs, since_ns = self.delegator.jobs, self._backlog_since_ns
-        count, own_count = len(self.tasks) + len(jobs), self.tasks.count_user_tasks(user) + jobs.count_items(user)
+        since_ns, count, own_count = self._backlog_since_ns, len(self.tasks), self.tasks.count_user_tasks(user)
         is_standing = since_ns is not None and self._environment.read_clock() - since_ns > STANDING_DURATION_NS
-        ahead_count = self.tasks.count_tasks_ahead(user) + jobs.estimate_cost_ahead(user, 1.0) if is_standing else 0
+        ahead_count = self.tasks.count_tasks_ahead(user) if is_standing else 0
         if ahead_count > 2 * STANDING_TASK_COUNT or exceeds_share(own_count + 1, count + 1, MAX_TASK_COUNT):
             raise build_refusal("queue", f"{count} programs are waiting to be placed, {own_count} of user {user}", 1.0)
-
-    def _request_proposal(self, program: ScheduledProgram, is_tentative: bool, on_proposal: Callable[[], None]) -> bool:
-        def accept_plan(plan: Plan | None) -> None:
-            self._keeper.dispatcher.accept_proposal(program, ProposedPlan(plan, self._keeper.read_time_s()))
-            on_proposal()
-
-        return self.delegator.request_plan(
-            program.user, PlanItem(program.id, program.demand, is_tentative), accept_plan
-        )
-
-    def _request_start_proposal(self, program: ScheduledProgram) -> bool:
-        return self._request_proposal(program, False, self._keeper.request_dispatch)
 
     def _admit_program(
         self, programs: Sequence[ScheduledProgram], callback: Callable[[ProgramRefusedError | None], None]
@@ -143,8 +125,6 @@ class DecisionQueue:
         except ProgramRefusedError as error:
             callback(error)
         else:
-            for program in programs:
-                keeper.commit_admission(program)
             keeper.renew_admissions(program.id for program in programs)
             if len(programs) > 1 or (not first.is_running and keeper.dispatcher.is_interactive(first)):
                 keeper.request_dispatch()
@@ -176,7 +156,5 @@ class DecisionQueue:
         try:
             yield
         except ProgramRefusedError as error:
-            resource = error.resource or "infeasible"
-            self.refusal_counts[resource] += 1
-            self.refusal_log.add_refusal(user, resource, self._keeper.read_time_s(), error.message)
+            self.record_refusal(user, error)
             raise

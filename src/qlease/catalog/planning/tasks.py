@@ -1,10 +1,12 @@
 """Runs the scheduler's computations one short step at a time, between the catalog's messages."""
 
 from collections import deque
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar, cast
 
 from qlease.model.fair_share import FairQueue
 from qlease.scheduler.placement.planner import Steps
+
+T = TypeVar("T")
 
 _FAST_STEP_COUNT = 8
 
@@ -95,6 +97,15 @@ class TaskQueue:
         if not advance_task(task.steps):
             self._slow_task = None
         return True
+
+
+def run_steps(steps: Steps[T]) -> T:
+    """Return the result of `steps` at once."""
+    while True:
+        try:
+            next(steps)
+        except StopIteration as stop:
+            return cast(T, stop.value)
 
 
 def advance_task(task: Steps[None]) -> bool:

@@ -6,9 +6,18 @@ import msgspec
 
 from qlease.catalog.state.administration import ADMIN_NAME, Administration
 from qlease.catalog.state.changes import ChangeLog
+from qlease.catalog.state.entry import CatalogEntry
+from qlease.catalog.state.regions import (
+    AdoptRecord,
+    AssignRegion,
+    RegionAssignments,
+    RegionBatch,
+    RegionCommand,
+    RegionTable,
+    SetRegions,
+)
 from qlease.migrations.catalog import format2
 from qlease.model.errors import QleaseError
-from qlease.model.program import Demand, Placement
 from qlease.model.time_units import MICROSECOND
 from qlease.protocol.archive import ArchivePolicy
 from qlease.protocol.catalog_api import (
@@ -22,31 +31,11 @@ from qlease.protocol.catalog_api import (
 )
 from qlease.protocol.cluster_map import CommitMap
 from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutHistory
-from qlease.protocol.ledger_api import PlaceProgram
 from qlease.protocol.ordering import ChangeOrder
 from qlease.protocol.ownership import MoveWorker, Owner, merge_owners
 from qlease.storage.encoding import build_newer_format_error
 
 SNAPSHOT_VERSION = 4
-
-
-class CatalogEntry(msgspec.Struct, frozen=True):
-    """An admitted program. `placement` is None while it waits, and `version` is 0 until it first starts.
-
-    `shard` stores it. None is the first owner of its ID.
-    """
-
-    program_id: str
-    user: str
-    demand: Demand
-    admitted_at_s: float
-    version: int = 0
-    placement: Placement | None = None
-    delay_allowance_ns: int = 0
-    shard: int | None = None
-
-    def build_request(self) -> PlaceProgram:
-        return PlaceProgram(self.program_id, self.version, self.placement, self.delay_allowance_ns)
 
 
 class Command(msgspec.Struct, frozen=True, tag=True):
@@ -123,6 +112,7 @@ class _Snapshot(_SharedSnapshot, kw_only=True):
     administration: Administration
     change_log: ChangeLog
     replay: format2.Replay | None
+    regions: RegionAssignments = msgspec.field(default_factory=RegionAssignments)
 
 
 class _Format2Snapshot(_SharedSnapshot, kw_only=True):
@@ -149,11 +139,14 @@ _command_decoder: msgspec.msgpack.Decoder[object] = msgspec.msgpack.Decoder(
     | AdoptLayout
     | AddTestbed
     | CommitMap
+    | RegionCommand
     | format2.AnyCommand
 )
 
 
-def encode_command(command: Command | ChangeRequest | MoveWorker | AdoptLayout | AddTestbed | CommitMap) -> bytes:
+def encode_command(
+    command: Command | RegionCommand | ChangeRequest | MoveWorker | AdoptLayout | AddTestbed | CommitMap,
+) -> bytes:
     return msgspec.msgpack.encode(ApplyChange(command) if isinstance(command, ChangeRequest) else command)
 
 
@@ -168,6 +161,7 @@ class CatalogState:
         self.change_log = ChangeLog()
         self.replay: format2.Replay | None = format2.Replay()
         self.programs: dict[str, CatalogEntry] = {}
+        self.regions = RegionTable(self.programs, RegionAssignments())
         self.worker_owners: dict[str, Owner] = {}
         self.layouts = LayoutHistory()
         self.stored_map = CommitMap(0, b"")
@@ -185,6 +179,10 @@ class CatalogState:
     @property
     def drained_links(self) -> set[tuple[int, int]]:
         return self.administration.drained_links
+
+    @property
+    def credential_version(self) -> int:
+        return self._credential_version
 
     def get_credentials(self) -> Credentials:
         if self._credentials is None:
@@ -226,6 +224,7 @@ class CatalogState:
             administration=administration,
             change_log=self.change_log,
             replay=self.replay,
+            regions=self.regions.assignments,
         )
         return msgspec.msgpack.encode(snapshot)
 
@@ -240,6 +239,7 @@ class CatalogState:
             snapshot.replay,
         )
         self.programs = {record.program_id: record for record in snapshot.programs}
+        self.regions = RegionTable(self.programs, snapshot.regions)
         self.worker_owners, self.layouts = snapshot.worker_owners, snapshot.layouts
         self.stored_map = snapshot.stored_map
         self._credential_version = snapshot.credential_version
@@ -253,6 +253,8 @@ class CatalogState:
             case RemovePrograms(program_ids):
                 for program_id in program_ids:
                     self.programs.pop(program_id, None)
+            case RegionBatch() | AssignRegion() | SetRegions() | AdoptRecord():
+                self.regions.apply_command(command, state, self._time_us)
             case MoveWorker(worker, owner):
                 self.worker_owners = merge_owners(self.worker_owners, {worker: owner})
             case AdoptLayout() | AddTestbed():

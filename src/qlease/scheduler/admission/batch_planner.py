@@ -84,7 +84,7 @@ class BatchPlanner:
             except ProgramRefusedError:
                 break
             # A plan that the batch's own load keeps from starting would only reserve a part of the running limit.
-            mean_utilization = compute_mean(own_load.utilization[: network.link_count])
+            mean_utilization = compute_mean(own_load.utilization[network.own_links])
             if find_hot_resource(plan.footprint, own_load.utilization, mean_utilization) is not None:
                 break
             plans.append(plan)

@@ -6,6 +6,7 @@ from qlease.protocol.storage_usage import estimate_disk_bytes
 from qlease.scheduler.admission.batch_planner import ProgramSequence
 from qlease.scheduler.admission.conditions import (
     MAX_RETRY_AFTER_S,
+    MIN_RETRY_AFTER_S,
     Conditions,
     build_refusal,
     estimate_circuit_bytes,
@@ -57,7 +58,7 @@ class Admission:
 
     def exceeds_quota(self, user: str, new_count: int) -> bool:
         quota = self._table.get_user(user).max_active_programs
-        return quota is not None and self._count_unfinished(user) + new_count > quota
+        return quota is not None and self._dispatcher.quota_gate.count_unfinished(user) + new_count > quota
 
     def plan_admission(self, program: ScheduledProgram) -> Steps[tuple[Plan, Blocker | None]]:
         """Return a plan for a new program and what it must wait for. Raise if it is impossible for now or for good."""
@@ -84,7 +85,7 @@ class Admission:
         self.memory.check_programs(programs)
         self.check_user(program.user, may_be_short=table.is_short(program))
         network, batches, copies = self._dispatcher.network, self._dispatcher.batches, list[Plan]()
-        if demand.deadline_s is not None:
+        if demand.deadline_s is not None and program.fixed_plan is None:
             copies = yield from self._plan_deadline(programs, demand.deadline_s)
         plan, blocker = yield from self.plan_admission(program)
         is_outdated = bool(copies) and network is not self._dispatcher.network
@@ -100,6 +101,7 @@ class Admission:
         program.plan, program.blocker = plan, blocker
         sequences: list[ProgramSequence] = []
         if demand.deadline_s is not None:
+            self._check_other_regions(plan.footprint, blocker, len(programs))
             plans = batches.select_fitting_plans([plan, *copies], 1)
             sequences = batches.build_sequences(programs, plans, table.running_load)
             self._deadlines.check_user_share(program, plan.footprint, len(programs))
@@ -139,6 +141,21 @@ class Admission:
         """Plan with every device in service, so that a refusal is permanent."""
         return plan_on_idle_network(self._dispatcher.policy, self._complete_network, demand)
 
+    def _check_other_regions(self, footprint: Footprint, blocker: Blocker | None, count: int) -> None:
+        """A deadline that needs another region's scheduler must be a single program, and must start at once."""
+        network = self._dispatcher.network
+        if network.model.own_region is None or footprint.regions in ((), (network.model.own_region,)):
+            return
+        if count > 1:
+            detail = (
+                f"a batch with deadline_s must fit one region, but this one needs the regions {footprint.regions}; "
+                "submit its programs one by one"
+            )
+            raise ProgramRefusedError(detail) if network.is_complete else build_refusal("devices", detail, 10.0)
+        if blocker is not None:
+            detail = f"{blocker.message}, and a deadline that spans regions cannot wait"
+            raise build_refusal(blocker.resource, detail, MIN_RETRY_AFTER_S)
+
     def _check_conditions(self, program: ScheduledProgram, plan: Plan) -> None:
         settings, table = self._settings, self._table
         check_route_latency(self._complete_network.model, plan.placement)
@@ -147,12 +164,12 @@ class Admission:
                 table, program.user, self._max_backlog_s, settings.max_running_programs
             )
 
-    def _count_unfinished(self, user: str) -> int:
-        return self._table.active_counts[user] + self.conditions.sampling_counts[user]
-
     def _check_quota(self, user: str, new_count: int = 1) -> None:
         if self.exceeds_quota(user, new_count):
-            count, quota = self._count_unfinished(user), self._table.get_user(user).max_active_programs
+            count, quota = (
+                self._dispatcher.quota_gate.count_unfinished(user),
+                self._table.get_user(user).max_active_programs,
+            )
             remaining_s = (program.remaining_s for program in self._table.list_running() if program.user == user)
             detail = f"user {user} has {count} unfinished programs, and max_active_programs is {quota}"
             detail += f", but the batch has {new_count} more" if new_count > 1 else ""
@@ -190,8 +207,8 @@ class Admission:
 
         A few interactive programs of each user may exceed its limit, up to twice that in all.
         """
-        shares, capacity, limit = self._dispatcher.shares, self._dispatcher.capacity, self._settings.max_queued_programs
-        if limit:
+        shares, capacity = self._dispatcher.shares, self._dispatcher.capacity
+        if limit := capacity.compute_share(self._settings.max_queued_programs):
             limit += capacity.max_running_count - capacity.running_limit
         user, count = account.user, self._table.waiting_count
         has_room = len(account.waiting) + new_count <= self._dispatcher.max_interactive_count

@@ -122,7 +122,7 @@ def estimate_reserve_s(network: Network, demand: Demand, footprint: Footprint, r
         count = max(min(run_time_s / pair_s, demand.remote_operation_count), 1)
         tail_s = pair_s * (float(gammainccinv(count, _GENERATION_OVERRUN_PROBABILITY)) - count)
     uncovered_s = max(tail_s - (DEADLINE_SAFETY_FACTOR - 1) * run_time_s, 0)
-    sampling_s = compute_sampling_reserve_s(demand.sampling_cost_s, network.model.failover_ns / SECOND)
+    sampling_s = compute_sampling_reserve_s(demand.sampling_cost_s, network.model)
     return sampling_s + estimate_load_delay_s(network, footprint) + uncovered_s
 
 

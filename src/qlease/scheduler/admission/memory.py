@@ -21,7 +21,7 @@ class MemoryBudget:
     def __init__(self, table: ProgramTable, get_shard: Callable[[str], int] = lambda program_id: 0) -> None:
         self._table = table
         self._get_shard = get_shard
-        self._statuses: defaultdict[int, MemoryStatus] = defaultdict(MemoryStatus)
+        self._statuses: dict[int, MemoryStatus] = {}
         self._pending: defaultdict[int, dict[str, ScheduledProgram]] = defaultdict(dict)
 
     def add_program(self, program: ScheduledProgram) -> None:
@@ -36,17 +36,16 @@ class MemoryBudget:
             if program_id in self._table.programs and program_id not in created_ids
         }
 
-    def sum_user_limits(self, shard_count: int) -> int | None:
-        """Return what one user alone may hold in all shards, or None while a shard's budget is unknown."""
-        budgets = [budget for shard in range(shard_count) if (budget := self._statuses[shard].budget_bytes)]
-        return sum(map(_compute_user_limit, budgets)) if len(budgets) == shard_count else None
+    def is_measured(self, shard: int) -> bool:
+        return shard in self._statuses
 
     def check_programs(self, programs: Sequence[ScheduledProgram]) -> None:
         """Raise unless `programs`, which are of one user, fit within that user's share in each of their shards."""
         needed_bytes: defaultdict[int, int] = defaultdict(int)
         for program in programs:
             needed_bytes[self._get_shard(program.id)] += program.memory_bytes
-        budgets = {shard: budget for shard in needed_bytes if (budget := self._statuses[shard].budget_bytes)}
+        measured = sorted(needed_bytes.keys() & self._statuses.keys())
+        budgets = {shard: budget for shard in measured if (budget := self._statuses[shard].budget_bytes)}
         for shard, budget in budgets.items():
             if needed_bytes[shard] > (max_bytes := _compute_user_limit(budget)):
                 raise ProgramRefusedError(
@@ -78,6 +77,12 @@ class MemoryBudget:
         )
         pending_bytes = (program.memory_bytes for program in pending.values())
         return user_bytes, sum(status.user_bytes.values()) + sum(upload_bytes) + sum(pending_bytes)
+
+
+def sum_user_limits(statuses: Sequence[MemoryStatus | None]) -> int | None:
+    """Return what one user alone may hold in the shards of `statuses`, or None while a budget is unknown."""
+    budgets = [status.budget_bytes for status in statuses if status and status.budget_bytes]
+    return sum(map(_compute_user_limit, budgets)) if len(budgets) == len(statuses) else None
 
 
 def _compute_user_limit(budget_bytes: int) -> int:

@@ -10,12 +10,19 @@ from qlease.scheduler.reservations.table import ProgramTable
 
 
 class QuotaGate:
-    """`sampling_counts` has, by user, the programs that have left `table` and still count toward the quota."""
+    """`sampling_counts` has, by user, the programs that have left `table` and still count toward the quota.
+
+    `other_counts` has those of the other regions.
+    """
 
     def __init__(self, table: ProgramTable) -> None:
         self.sampling_counts: Counter[str] = Counter()
+        self.other_counts: Counter[str] = Counter()
         self._table = table
         self._unchecked_programs: dict[str, set[ScheduledProgram]] = {}
+
+    def count_unfinished(self, user: str) -> int:
+        return self._table.active_counts[user] + self.sampling_counts[user] + self.other_counts[user]
 
     def add_program(self, program: ScheduledProgram) -> None:
         """Require a check of `program`, unless it runs or the wait could make it miss a deadline."""
@@ -34,7 +41,7 @@ class QuotaGate:
         if program not in (unchecked := self._unchecked_programs.get(user, ())):
             return None
         quota = self._table.get_user(user).max_active_programs
-        count = self._table.active_counts[user] - len(unchecked) + self.sampling_counts[user]
+        count = self.count_unfinished(user) - len(unchecked)
         # An accepted program must finish even if the quota is now 0.
         if quota is not None and count >= max(quota, 1):
             return Blocker("quota", f"user {user} has {count} earlier programs, and max_active_programs is {quota}")

@@ -10,22 +10,29 @@ from dataclasses import dataclass
 import numpy as np
 
 from qlease.model.program import Demand
+from qlease.model.time_units import SECOND
 from qlease.protocol.sampling_urgency import URGENT_LATENCY_S, URGENT_SHARE, compute_horizon_s, compute_urgency_s
+from qlease.scheduler.performance.route_model import RouteModel
 from qlease.scheduler.reservations.program import ScheduledProgram
 from qlease.scheduler.reservations.table import ProgramTable
 
 _ROUNDING_ERROR_S = 1e-6
 
 
-def _compute_sampling_s(cost_s: float, failover_s: float) -> float:
+def _compute_share(model: RouteModel) -> float:
+    """Return the share of a core that one scheduler's jobs may count on. If each part suffices, so does the whole."""
+    return URGENT_SHARE / (1 if model.own_region is None else model.region_count)
+
+
+def _compute_sampling_s(cost_s: float, model: RouteModel) -> float:
     """Return the time of one job. Jobs preempt each other, so one sampler's failure can repeat nearly all of each."""
-    return cost_s * (2 if failover_s else 1) / URGENT_SHARE
+    return cost_s * (2 if model.failover_ns else 1) / _compute_share(model)
 
 
-def compute_sampling_reserve_s(cost_s: float, failover_s: float) -> float:
+def compute_sampling_reserve_s(cost_s: float, model: RouteModel) -> float:
     """Return the time for one job and one failover."""
-    sampling_s = URGENT_LATENCY_S + _compute_sampling_s(cost_s, failover_s) if cost_s else 0.0
-    return sampling_s + failover_s
+    sampling_s = URGENT_LATENCY_S + _compute_sampling_s(cost_s, model) if cost_s else 0.0
+    return sampling_s + model.failover_ns / SECOND
 
 
 @dataclass
@@ -45,10 +52,11 @@ class DeadlineJob:
 class SamplingDeadlines:
     """Covers the deadlines in `table`, and the *ready* ones that have left it. `revision` counts changes of those."""
 
-    def __init__(self, table: ProgramTable, failover_s: float) -> None:
+    def __init__(self, table: ProgramTable, model: RouteModel) -> None:
         self.revision = 0
         self._table = table
-        self._failover_s = failover_s
+        self._model = model
+        self._share = _compute_share(model)
         self._ready_jobs: dict[str, DeadlineJob] = {}
         self._now_s = 0.0
 
@@ -64,7 +72,7 @@ class SamplingDeadlines:
         """Credit the elapsed time to the earliest urgent job, the only one that has certainly run."""
         urgent = (job for job in self._ready_jobs.values() if job.is_urgent(self._now_s))
         if now_s > self._now_s and (first := min(urgent, key=lambda job: job.due_at_s, default=None)):
-            first.served_s = min(first.served_s + URGENT_SHARE * (now_s - self._now_s), first.demand.sampling_cost_s)
+            first.served_s = min(first.served_s + self._share * (now_s - self._now_s), first.demand.sampling_cost_s)
         self._now_s = max(self._now_s, now_s)
 
     def compute_waits_s(self, added: Sequence[ScheduledProgram] = ()) -> dict[str, float]:
@@ -73,12 +81,12 @@ class SamplingDeadlines:
 
     def compute_batch_wait_s(self, demand: Demand, count: int) -> float:
         """Return the wait of one of `count` programs with `demand` on an idle cluster."""
-        return (count - 1) * _compute_sampling_s(demand.sampling_cost_s, self._failover_s)
+        return (count - 1) * _compute_sampling_s(demand.sampling_cost_s, self._model)
 
     def compute_max_wait_s(self, demand: Demand) -> float:
         """Return the longest wait throughout which a job is urgent."""
         horizon_s = compute_horizon_s(demand.sampling_cost_s, demand.deadline_s or 0.0)
-        return max(horizon_s - compute_sampling_reserve_s(demand.sampling_cost_s, self._failover_s), 0.0)
+        return max(horizon_s - compute_sampling_reserve_s(demand.sampling_cost_s, self._model), 0.0)
 
     def find_late_job(self, added: Sequence[ScheduledProgram], slacks_s: dict[str, float]) -> DeadlineJob | None:
         """Return an admitted job that `added` could make late. `slacks_s` has the slack of programs in `table`."""
@@ -101,7 +109,7 @@ class SamplingDeadlines:
         return [job for job in jobs if job.demand.sampling_cost_s and job.due_at_s >= self._now_s]
 
     def _compute_reserve_s(self, job: DeadlineJob) -> float:
-        return compute_sampling_reserve_s(job.demand.sampling_cost_s, self._failover_s) - job.served_s / URGENT_SHARE
+        return compute_sampling_reserve_s(job.demand.sampling_cost_s, self._model) - job.served_s / self._share
 
     def _compute_waits_s(self, jobs: list[DeadlineJob]) -> dict[str, float]:
         """A job waits for all that are due within its reserve and its wait, so the wait is a least fixed point."""
@@ -109,7 +117,7 @@ class SamplingDeadlines:
             return {}
         jobs.sort(key=lambda job: job.due_at_s)
         due_s, reserves_s = np.array([(job.due_at_s, self._compute_reserve_s(job)) for job in jobs]).T
-        sampling_s = reserves_s - URGENT_LATENCY_S - self._failover_s
+        sampling_s = reserves_s - URGENT_LATENCY_S - self._model.failover_ns / SECOND
         sums_s = np.concatenate([[0], sampling_s.cumsum()])
         ends, waits_s = due_s.searchsorted(due_s, side="right"), np.zeros(len(jobs))
         while True:

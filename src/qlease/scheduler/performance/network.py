@@ -37,6 +37,7 @@ class Network:
 
     `neighbors[a]` maps each processor that a link in service joins to `a` to that link's index.
     `members` and `member_links` are all devices, in service or not, or those of one region in a view of it.
+    `own_processors` and `own_links` are those of `RouteModel.own_region`, or all.
     `available_qubits` has the data qubits of each processor, or -1 if it is out of service.
     """
 
@@ -92,6 +93,13 @@ class Network:
         first_regions, second_regions = self.processor_regions[self.link_ends.T]
         # A link between two regions has the index after the last region's.
         self.link_regions: IntArray = np.where(first_regions == second_regions, first_regions, model.region_count)
+        is_own = (
+            np.ones(self.processor_count, np.bool_)
+            if model.own_region is None
+            else self.processor_regions == model.own_region
+        )
+        self.own_processors: IntArray = np.flatnonzero(is_own)
+        self.own_links: IntArray = np.flatnonzero(np.logical_and(*is_own[self.link_ends.T]))
         self._restrict_devices(np.ones(self.processor_count, np.bool_))
 
     def get_region(self, region: int) -> "Network":

@@ -123,7 +123,7 @@ class QueueingModel:
         A resource whose programs' `weights` sum to less than 1 is about to be idle, and gets that share of the mean.
         """
         network = self._network
-        mean_s = compute_mean(sensitivities[: network.link_count] * network.generation_s)
+        mean_s = compute_mean((sensitivities[: network.link_count] * network.generation_s)[network.own_links])
         means = mean_s / np.append(network.generation_s, np.full(network.processor_count, network.typical_generation_s))
         self._mean_sensitivities = means
         sensitivities += MEAN_SENSITIVITY_SHARE * (weights.clip(max=1) * means - sensitivities)

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qlease.model.testbed import Testbed
 from qlease.protocol.layout import Layout
@@ -13,9 +14,13 @@ class RoundTrips:
     """By processor, the round trip of its worker to the controller and to its relays. One that is not measured is 0."""
 
     def __init__(self, testbed: Testbed) -> None:
-        self.controller_ns = np.zeros(len(testbed.processors), np.int64)
-        self.relays_ns = np.zeros(len(testbed.processors), np.int64)
+        self.values_ns = np.zeros((2, len(testbed.processors)), np.int64)
+        self.controller_ns, self.relays_ns = self.values_ns
         self.revision = 0
+
+    def set_values(self, values_ns: NDArray[np.int64]) -> None:
+        self.values_ns[:] = values_ns.reshape(self.values_ns.shape)
+        self.revision += 1
 
     def update_values(self, layout: Layout, statuses: Mapping[int, WorkerStatus]) -> None:
         hosts = layout.processor_workers

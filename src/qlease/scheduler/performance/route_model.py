@@ -78,7 +78,8 @@ class RouteModel:
     `margin_ns` is the declared commit of a reservation under `reserve-after-herald`, and otherwise 0.
     `failover_ns` is the time for which the failure of a coordinator can stop a program. Without `has_real_hosts`, as in
     the simulator, computation takes no time. Only `round_trips` changes, and no profile depends on it.
-    `processor_regions` is as in `Layout`, and by default there is one region.
+    `processor_regions` is as in `Layout`, and by default there is one region. A scheduler has an `own_region`
+    unless it schedules all.
     """
 
     def __init__(
@@ -88,7 +89,9 @@ class RouteModel:
         failover_ns: int = 0,
         has_real_hosts: bool = False,
         processor_regions: Sequence[int] = (),
+        own_region: int | None = None,
     ) -> None:
+        self.own_region = own_region
         self.processor_regions = tuple(processor_regions) or (0,) * len(testbed.processors)
         self.region_count = 1 + max(self.processor_regions)
         self.has_real_hosts = has_real_hosts

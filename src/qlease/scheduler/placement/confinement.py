@@ -30,7 +30,8 @@ def choose_networks(
     large_enough = (view for view in views if not describe_qubit_shortage(demand, view.available_qubits))
     if (first := next(large_enough, None)) is None:
         return [network]
-    if not describe_qubit_shortage(demand, np.minimum(first.available_qubits, free_data_qubits)):
+    is_regional = network.model.own_region is not None
+    if is_regional or not describe_qubit_shortage(demand, np.minimum(first.available_qubits, free_data_qubits)):
         fitting = [first]
     else:
         fitting = _select_fitting(large_enough, demand, free_data_qubits) or [first]
@@ -87,8 +88,13 @@ def _find_pinned_region(network: Network, demand: Demand, processors: tuple[int,
 
 
 def _rank_regions(network: Network, load: Load, home_hop_counts: IntArray | None) -> list[int]:
-    """Order the regions by the mean load of their links in service, and by their distance from the shard's home."""
+    """Order the regions by the mean load of their links in service, and by their distance from the shard's home.
+
+    A region's scheduler knows only its own load, so it takes the next region only if its own is too small.
+    """
     count, regions = network.model.region_count, network.link_regions
+    if (own_region := network.model.own_region) is not None:
+        return [(own_region + offset) % count for offset in range(count)]
     link_counts = np.bincount(regions, network.is_link_available, count)[:count]
     costs = np.bincount(regions, load.utilization[: network.link_count], count)[:count] / link_counts.clip(min=1)
     if home_hop_counts is not None:

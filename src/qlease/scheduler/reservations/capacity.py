@@ -31,11 +31,15 @@ class Capacity:
     """
 
     def __init__(self, network: Network, table: ProgramTable) -> None:
-        self.max_running_count = self.running_limit = network.model.settings.max_running_programs
         self._network = network
+        self.max_running_count = self.running_limit = self.compute_share(network.model.settings.max_running_programs)
         self._table = table
-        self._saturating_count = max(MIN_PROGRAM_COUNT, PROGRAMS_PER_LINK * network.link_count)
+        self._saturating_count = max(MIN_PROGRAM_COUNT, PROGRAMS_PER_LINK * len(network.own_links))
         self._usable_link_share = compute_usable_link_share(network)
+
+    def compute_share(self, limit: int) -> int:
+        """Return this scheduler's part of a `limit` on the whole testbed, which is at least 1 unless that is 0."""
+        return min(max(limit * len(self._network.own_processors) // self._network.processor_count, 1), limit)
 
     def check_running_count(
         self, starting_count: int = 0, *, ignores_soft_limits: bool = False, is_light: bool = False
@@ -60,7 +64,7 @@ class Capacity:
         if is_pinned:
             copy_count = (free[footprint.processors] // needed).min()
         else:
-            copy_count = (free // needed.max()).sum() // len(needed)
+            copy_count = (free[self._network.own_processors] // needed.max()).sum() // len(needed)
         return max(min(int(copy_count), self.running_limit - (0 if is_idle else table.running_count)), 0)
 
     def check_hot_resources(self, footprint: Footprint) -> Blocker | None:
@@ -78,7 +82,7 @@ class Capacity:
         if count < MIN_PROGRAM_COUNT or load < self._usable_link_share:
             return False
         is_full = self._table.running_load.data_qubits > FULL_OCCUPANCY * self._network.data_qubits
-        return bool(np.count_nonzero(is_full) > FULL_PROCESSOR_SHARE * self._network.processor_count)
+        return bool(np.count_nonzero(is_full) > FULL_PROCESSOR_SHARE * len(self._network.own_processors))
 
 
 def find_hot_resource(footprint: Footprint, utilization: FloatArray, mean_link_utilization: float) -> int | None:

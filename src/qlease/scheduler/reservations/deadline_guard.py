@@ -6,7 +6,6 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from qlease.model.time_units import SECOND
 from qlease.scheduler.admission.estimate import (
     add_network_time_s,
     estimate_reserve_s,
@@ -38,7 +37,7 @@ class DeadlineGuard:
 
     def __init__(self, network: Network, table: ProgramTable) -> None:
         self.now_s = 0.0
-        self.sampling = SamplingDeadlines(table, network.model.failover_ns / SECOND)
+        self.sampling = SamplingDeadlines(table, network.model)
         self._network = network
         self._table = table
         self._time_scale = network.testbed.spec.time_scale
@@ -140,6 +139,8 @@ class DeadlineGuard:
             return True
         schedule = self.get_schedule()
         index, claimant_index = schedule.indexes[program], self._find_index(claimant)
+        if schedule.is_fixed[index]:
+            return False
         if claimant_index is not None:
             return schedule.is_yielding(program, claimant_index)
         return bool(schedule.latest_starts_s[index] > self.now_s + schedule.reaction_s + duration_s)

@@ -18,6 +18,8 @@ from qlease.scheduler.reservations.program import ScheduledProgram
 
 # The time from a delay of a program until its competitors have stopped: a report, a status, a review and two commits.
 REACTION_S = 0.5
+# A competitor that spans regions is suspended through its own scheduler, which takes two more commits.
+_REVOCATION_S = 0.25
 # Programs that yield may use up this much of the safety margin before they count as a conflict.
 _CONFLICT_FACTOR = 1.1
 # A deadline's one-hop requests overtake a queue of other one-hop requests that is no longer than this.
@@ -55,12 +57,14 @@ class DeadlineSchedule:
 
     `needed_s` is a program's remaining time beside those that do not yield to it. To meet its deadline with the safety
     margin, it must have only those beside it from the log time `latest_starts_s`. `utilization` is by resource.
+    A deadline that several schedulers have admitted `is_fixed`: none of them could guarantee its next start.
     """
 
     def __init__(self, network: Network, reservations: Sequence[Reservation]) -> None:
         self.reservations = reservations
         self.indexes = {item.program: index for index, item in enumerate(reservations)}
-        self.reaction_s = REACTION_S * max(network.testbed.spec.time_scale, 1.0)
+        is_regional = network.model.own_region is not None
+        self.reaction_s = (REACTION_S + is_regional * _REVOCATION_S) * max(network.testbed.spec.time_scale, 1.0)
         self._network = network
         programs, footprints = [item.program for item in reservations], [item.footprint for item in reservations]
         entry_counts = np.array([len(footprint.resources) for footprint in footprints], np.intp)
@@ -83,6 +87,8 @@ class DeadlineSchedule:
         totals = np.stack([np.bincount(self._resources, values)[self._resources] for values in own])
         everyone_s = self._bound_times_s(alone_s, totals - own)
         self._yields_until_s = self._due_s - DEADLINE_SAFETY_FACTOR * everyone_s - self.reaction_s
+        self.is_fixed = np.array([is_regional and footprint.spans_regions for footprint in footprints], np.bool_)
+        self._yields_until_s[self.is_fixed] = -np.inf
         self.needed_s = self._bound_times_s(alone_s, self._sum_unyielding(own) - own)
         self.latest_starts_s = self._due_s - DEADLINE_SAFETY_FACTOR * self.needed_s
         is_running = np.array([program.is_running for program in programs])[rows]

@@ -29,7 +29,7 @@ from qlease.scheduler.reservations.preemption import (
     select_qubit_holders,
 )
 from qlease.scheduler.reservations.priority_offset import AllowanceReview
-from qlease.scheduler.reservations.program import Blocker, ProposedPlan, ScheduledProgram, State
+from qlease.scheduler.reservations.program import Blocker, ScheduledProgram, State
 from qlease.scheduler.reservations.shares import FairShare
 from qlease.scheduler.reservations.table import ProgramTable
 
@@ -40,9 +40,6 @@ _INTERACTIVE_SHARE = 0.02
 _REPLAN_INTERVAL_S = 1.0
 # While no further program can start, the waiting ones are examined only this often, or after a short one has arrived.
 _REVIEW_INTERVAL_S = 0.2
-# An older proposal no longer reflects the load. Proposals are requested for at most this many queued programs at once.
-PROPOSAL_LIFETIME_S = 0.5
-_MAX_AWAITING_COUNT = 12
 
 
 class Dispatcher:
@@ -69,9 +66,6 @@ class Dispatcher:
         self.max_interactive_count = max(_MIN_INTERACTIVE_COUNT, _INTERACTIVE_SHARE * self.capacity.max_running_count)
         # A program that is not pinned gets these only if it fits nowhere else.
         self.avoided_processors: list[int] = []
-        # Returns whether another process will plan a queued program, and then call `accept_proposal`.
-        self.request_proposal: Callable[[ScheduledProgram], bool] = lambda program: False
-        self._awaiting_proposal: set[ScheduledProgram] = set()
         self._next_review_at_s = 0.0
         self._on_change = on_change
         self._get_home_hop_counts = get_home_hop_counts
@@ -90,11 +84,13 @@ class Dispatcher:
         if program.blocker is not None and self.is_interactive(program):
             self._next_review_at_s = 0.0
 
-    def remove_program(self, program: ScheduledProgram) -> None:
+    def remove_program(self, program: ScheduledProgram, *, is_charged: bool = True) -> None:
         if program.is_running:
             self._preemptor.released_at_s = self.deadlines.now_s
         self.quota_gate.remove_program(program)
-        self._set_state(program, State.FINISHED if program.has_started else State.WITHDRAWN, program.plan)
+        self._set_state(
+            program, State.FINISHED if program.has_started and is_charged else State.WITHDRAWN, program.plan
+        )
         if program.demand.deadline_s is not None:
             # An outdated tentative plan must not become the reservation of the remaining batch.
             for other in self._list_unassigned():
@@ -176,11 +172,6 @@ class Dispatcher:
             self._preempt_program(competitor[0], self.deadlines.describe_conflict(competitor[1]), now_s, False)
             yield
 
-    def accept_proposal(self, program: ScheduledProgram, proposal: ProposedPlan) -> None:
-        """Make `proposal` the next plan of `program`, provided that it then fits."""
-        self._awaiting_proposal.discard(program)
-        program.proposal = proposal
-
     def plan_start(self, program: ScheduledProgram) -> Steps[tuple[Plan | None, Blocker | None]]:
         """Return a plan and what keeps it from starting now. The plan is None if the devices in service cannot do.
 
@@ -236,8 +227,6 @@ class Dispatcher:
             if plan := (yield from self._filter_program(program, now_s)):
                 self.bind_program(program, plan, now_s)
                 yield
-            elif len(self._awaiting_proposal) >= _MAX_AWAITING_COUNT:
-                break
             elif may_preempt and (candidates := self._list_candidates(program, now_s)) is not None:
                 is_started = bool(candidates) and (yield from self._preempt_programs(program, candidates, now_s))
                 has_preempted |= is_started
@@ -271,10 +260,6 @@ class Dispatcher:
                 blocker = Blocker("data qubits", shortage) if shortage else None
         if blocker is not None or now_s < program.next_attempt_at_s:
             program.blocker = blocker or program.blocker
-            return None
-        reserved = self._get_reserved_plan(program)
-        needs_plan = reserved is None or self._find_blocker(program, reserved.footprint) is not None
-        if needs_plan and self._await_proposal(program, now_s):
             return None
         plan, blocker = yield from self.plan_start(program)
         if not program.is_waiting:
@@ -401,20 +386,10 @@ class Dispatcher:
             allowed_qubits = self._get_preferred_qubits(program)
             yield from self.batches.restore_sequences(program, allowed_qubits, lambda: self.network)
 
-    def _await_proposal(self, program: ScheduledProgram, now_s: float) -> bool:
-        """Request a proposal unless `program` has a recent one. Return whether one is on its way."""
-        if program.proposal and now_s - program.proposal.received_at_s < PROPOSAL_LIFETIME_S * self._time_scale:
-            return False
-        program.proposal = None
-        if program not in self._awaiting_proposal and self.request_proposal(program):
-            self._awaiting_proposal.add(program)
-        return program in self._awaiting_proposal
-
     def _plan_program(self, program: ScheduledProgram) -> Steps[Plan]:
-        """Take the proposal or a costly earlier plan, or plan with the free data qubits, or tentatively with all."""
-        proposal, program.proposal = program.proposal, None
+        """Take a costly earlier plan, or plan with the free data qubits, or tentatively with all."""
         free = self._get_preferred_qubits(program)
-        plan = proposal.plan if proposal else program.plan if is_costly_to_plan(program.demand) else None
+        plan = program.plan if is_costly_to_plan(program.demand) and program.fixed_plan is None else None
         if plan is not None and not check_data_qubits(plan.footprint, free) and self._is_in_service(plan.footprint):
             return plan
         try:
@@ -426,16 +401,17 @@ class Dispatcher:
 
     def _plan_with_qubits(self, program: ScheduledProgram, free_data_qubits: IntArray) -> Steps[Plan]:
         """Light programs go first on the links, so they are placed to avoid only each other."""
+        if program.fixed_plan is not None and self._is_in_service(program.fixed_plan.footprint):
+            return program.fixed_plan
         load = self.table.light_load if self._goes_first(program) else self.table.running_load
         home = self._get_home_hop_counts(program.id)
-        return plan_program(self.policy, self.network, program.demand, load, free_data_qubits, home)
+        return (yield from plan_program(self.policy, self.network, program.demand, load, free_data_qubits, home))
 
     def _find_blocker(self, program: ScheduledProgram, footprint: Footprint) -> Blocker | None:
-        # A new program must not take the turn of the queued ones that only wait for their proposals.
-        starting_count = 0 if program.is_waiting else len(self._awaiting_proposal)
+        starting_count = 0
         if program.demand.deadline_s is not None and not self.deadlines.is_reserved(program):
             # It may not yield to the reserved programs, so it must leave them their share of the running limit.
-            starting_count += len(self.batches.list_waiting_footprints())
+            starting_count = len(self.batches.list_waiting_footprints())
         count_blocker = self._check_running_count(program, footprint, starting_count)
         # A deadline may be admitted to wait for the running count alone, so that must not hide another blocker.
         if count_blocker is not None and program.demand.deadline_s is None:

@@ -11,7 +11,7 @@ from qlease.scheduler.placement.planner import Plan
 
 
 class State(Enum):
-    """Only `QUEUED`, `RUNNING` and `SUSPENDED` programs are in the table. A `WITHDRAWN` one left it before any run."""
+    """Only `QUEUED`, `RUNNING` and `SUSPENDED` programs are in the table. A `WITHDRAWN` one left it uncharged."""
 
     NEW = auto()
     QUEUED = auto()
@@ -25,8 +25,8 @@ class State(Enum):
 TRANSITIONS: Final = {
     State.NEW: (State.QUEUED, State.RUNNING, State.SUSPENDED),
     State.QUEUED: (State.RUNNING, State.WITHDRAWN),
-    State.RUNNING: (State.SUSPENDED, State.FINISHED),
-    State.SUSPENDED: (State.RUNNING, State.FINISHED),
+    State.RUNNING: (State.SUSPENDED, State.FINISHED, State.WITHDRAWN),
+    State.SUSPENDED: (State.RUNNING, State.FINISHED, State.WITHDRAWN),
     State.FINISHED: (),
     State.WITHDRAWN: (),
 }
@@ -48,13 +48,6 @@ class Blocker(NamedTuple):
         return self.device is None and self.resource in ("queue", "worker CPU", "link")
 
 
-class ProposedPlan(NamedTuple):
-    """A plan that another process chose at log time `received_at_s`, or None if it found none."""
-
-    plan: Plan | None
-    received_at_s: float
-
-
 @dataclass(eq=False, slots=True)
 class ScheduledProgram:
     """While it waits, `plan` is tentative or None. Times are log time in seconds.
@@ -64,6 +57,7 @@ class ScheduledProgram:
     A run that has committed nothing is not preempted within `commit_timeout_s`.
     It `is_light` if its present run started on overloaded links, as that of a light user.
     The programs of a `sequence` share that list, and take over the plan of its first in turn; see `batch_planner`.
+    Other regions may hold devices for its `fixed_plan`. It `is_guest` while this region does so for another.
     """
 
     id: str
@@ -86,7 +80,8 @@ class ScheduledProgram:
     start_acknowledged_count: int = 0
     commit_timeout_s: float = 0.0
     preemption_count: int = 0
-    proposal: ProposedPlan | None = None
+    fixed_plan: Plan | None = None
+    is_guest: bool = False
     sequence: list["ScheduledProgram"] = field(default_factory=list, repr=False)
     # Both matter only until the program appears in its shard.
     memory_bytes: int = 0

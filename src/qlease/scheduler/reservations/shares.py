@@ -74,11 +74,13 @@ class FairShare:
         self.now_s = 0.0
         # The sum of the waiting programs' costs, each up to `MAX_BACKLOG_SHARE`.
         self.backlog_s = 0.0
+        # By `is_short` and by user, the other regions' `measure_usage_s`.
+        self.other_usage_s: tuple[dict[str, float], dict[str, float]] = ({}, {})
         self._network = network
         self._table = table
         self._capacity = capacity
         self._half_life_s = network.model.settings.max_backlog_s * network.testbed.spec.time_scale
-        self._qubit_count = max(int(network.data_qubits.sum()), 1)
+        self._qubit_count = max(int(network.data_qubits[network.own_processors].sum()), 1)
         self._accounts: dict[tuple[str, bool], Account] = {}
         self._waiting_accounts: dict[Account, None] = {}
         self._running_accounts: dict[Account, None] = {}
@@ -134,7 +136,16 @@ class FairShare:
 
     def compute_usage_s(self, account: Account, added_cost_s: float = 0.0) -> float:
         cost_s = self._decay_usage(account) + account.running_cost_s + added_cost_s
+        cost_s += self.other_usage_s[account.is_short].get(account.user, 0.0)
         return cost_s / self._table.get_user(account.user).weight
+
+    def measure_usage_s(self) -> tuple[dict[str, float], dict[str, float]]:
+        """Return the costs in this region's accounts, as in `other_usage_s`."""
+        self.refresh_accounts()
+        usage_s: tuple[dict[str, float], dict[str, float]] = ({}, {})
+        for (user, is_short), account in self._accounts.items():
+            usage_s[is_short][user] = self._decay_usage(account) + account.running_cost_s
+        return usage_s
 
     def compute_rank_s(self, program: ScheduledProgram) -> float:
         if (charge := self._charges.get(program)) is None:
@@ -238,8 +249,11 @@ class FairShare:
         share = max(
             1 / max(self._capacity.running_limit, 1),
             sum(demand.qubit_counts) / self._qubit_count,
-            link_work_s / duration_s / max(network.link_count, 1),
+            link_work_s / duration_s / max(len(network.own_links), 1),
         )
+        if network.model.own_region is not None and program.plan is not None:
+            # Each of its regions charges it.
+            share /= max(len(program.plan.footprint.regions), 1)
         return share, share * min(duration_s, self._half_life_s)
 
     def _compute_aging_factor(self, account: Account) -> float:

@@ -56,7 +56,7 @@ class ProgramTable:
     def get_mean_utilization(self) -> float:
         """Return the running programs' mean load on a link."""
         if self._mean_utilization is None:
-            self._mean_utilization = compute_mean(self.running_load.utilization[: self._network.link_count])
+            self._mean_utilization = compute_mean(self.running_load.utilization[self._network.own_links])
         return self._mean_utilization
 
     def is_overloaded(self, excluded: ScheduledProgram) -> bool:

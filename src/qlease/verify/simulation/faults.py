@@ -126,6 +126,8 @@ class FaultInjector:
             workers = cluster.layout.list_workers()
             choices += [[random.choice(workers)], [random.choice(workers)], random.sample(hosts, len(hosts) // 3)]
             choices.append([random.choice(cluster.layout.list_gateways())])
+            if schedulers := cluster.layout.list_schedulers():
+                choices += [[random.choice(schedulers)], random.sample(schedulers, len(schedulers) // 2)] * 2
         return random.choice(choices)
 
     def _crash_nodes(self, names: list[str], _duration_ns: int = 0, is_killed: bool = False) -> Undo:

@@ -1,6 +1,7 @@
 """One submission to a simulated cluster, and what its user observes."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any, Final
 
 from qlease.ledger.blob_client import iterate_batches, upload_program
@@ -23,6 +24,7 @@ from qlease.protocol.ledger_api import (
     ReadResults,
 )
 from qlease.protocol.program_codec import encode_program
+from qlease.protocol.scheduler_choice import call_scheduler
 from qlease.verify.audit.lines import decode_pairs, decode_results
 from qlease.verify.history import Accepted, ClientRecord, Refused, StatusRead, record_pairs, record_results
 from qlease.verify.simulation.client import RETRY_DELAY_NS, SimulatedClient
@@ -139,7 +141,8 @@ class SimulatedJob:
     async def _create_program(self) -> None:
         """Admit and store the compiled program without a gateway."""
         admission = AdmitProgram(self.id, self.user, self.program.demand)
-        placement = await self._client.call(self._get_layout().list_catalog_replicas(), admission, PlaceProgram | None)
+        call = partial(self._client.call, request=admission, response_type=PlaceProgram | None)
+        placement = await call_scheduler(call, self._get_layout(), admission, len(self.records))
         encoded = encode_program(self.program)
         if len(self._get_layout().list_owners(self.id)) > 1:
             await self._call_shard(HasTombstone(self.id), bool)

@@ -109,6 +109,8 @@ def draw_change(random: Random, layout: Layout) -> dict[str, Any]:
         {"spare_count": int(not layout.spare_count)},
         {"settings": settings},
     ]
+    if (layout.origin or layout).has_regional_schedulers:
+        aspects += [{"has_regional_schedulers": not layout.has_regional_schedulers}] * 2
     return {key: value for aspect in random.sample(aspects, random.randint(1, 3)) for key, value in aspect.items()}
 
 

@@ -13,8 +13,9 @@ from qlease.model.settings import Settings
 from qlease.model.testbed import ProgramNoise, Testbed, TestbedSpec, build_grid_links
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 from qlease.protocol.assignment import assign_devices
-from qlease.protocol.catalog_api import SetArchivePolicy
+from qlease.protocol.catalog_api import CreateUser, SetArchivePolicy, User
 from qlease.protocol.layout import Layout
+from qlease.protocol.tokens import hash_token
 from qlease.storage.replica_storage import DEFAULT_LIMITS, Limits
 from qlease.verify.audit.evidence import AuditReport, Violation
 from qlease.verify.circuits import generate_mirror_program
@@ -25,6 +26,7 @@ from qlease.verify.simulation.faults import FaultInjector
 from qlease.verify.simulation.gateway import SimulatedGateway
 from qlease.verify.simulation.lasting_faults import LASTING_KINDS, LastingFault
 from qlease.verify.simulation.map_changes import SimulatedOperator, draw_change
+from qlease.verify.simulation.scheduling_monitor import SchedulingMonitor
 
 FAULT_PERIOD_NS: Final = 2 * SECOND
 MAX_FAULT_DURATION_NS: Final = 2 * SECOND
@@ -53,6 +55,9 @@ FIRST_DEPLOYMENT_SEED: Final = 200_000_000
 FIRST_REGIONAL_SEED: Final = 1_000_000_000
 # From this seed on, most programs purify or have a minimum pair fidelity, and the ranges above repeat.
 FIRST_PURIFYING_SEED: Final = 2_000_000_000
+# From this seed on, each region has its own scheduler, more programs compete for few data qubits, and the ranges below
+# `FIRST_REGIONAL_SEED` repeat.
+FIRST_SCHEDULER_SEED: Final = 5_000_000_000
 MAP_CHANGE_TIMEOUT_NS: Final = 60 * SECOND
 # Small limits make short runs split commands, roll segments, compact the log and transfer snapshots.
 SMALL_LIMITS: Final = Limits(
@@ -78,7 +83,10 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
     layout = _draw_layout(random)
     if seed % FIRST_PURIFYING_SEED >= FIRST_REGIONAL_SEED:
         layout = _draw_regions(layout, random)
-    if seed >= FIRST_PURIFYING_SEED:
+    if has_schedulers := seed >= FIRST_SCHEDULER_SEED:
+        testbed = msgspec.structs.replace(layout.testbed, data_qubits=random.choice((2, 3, 256)))
+        layout = msgspec.structs.replace(layout, testbed=testbed, has_regional_schedulers=True)
+    elif seed >= FIRST_PURIFYING_SEED:
         # Otherwise two sequential rounds succeed too seldom to finish within the time for recovery.
         layout = msgspec.structs.replace(layout, testbed=msgspec.structs.replace(layout.testbed, pair_lifetime_ms=90))
     index = seed % FIRST_REGIONAL_SEED
@@ -106,7 +114,8 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
         injector.skew_clocks()
     if has_slow_network and random.random() < 0.5:
         cluster.run_until(MEASURED_START_NS)
-    submissions_ns = _submit_programs(cluster, random)
+    scheduling = SchedulingMonitor(cluster) if has_schedulers else None
+    submissions_ns = _submit_programs(cluster, random) + (_add_competition(cluster, random) if has_schedulers else [])
     kinds = [*injector.all_kinds, *LASTING_KINDS * 3] if has_lasting_fault else injector.kinds
     operator = SimulatedOperator(cluster)
     if index >= FIRST_DEPLOYMENT_SEED:
@@ -130,6 +139,8 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
             message = f"the operator has not finished; the change is {change and (change.description, change.phase)}"
             report.add_violation(Violation("liveness", "cluster map", message))
         report.merge(auditor.audit_after_recovery())
+        for violation in scheduling.check_after_programs() if scheduling else ():
+            report.add_violation(violation)
     except Exception:
         report.add_violation(Violation("liveness", f"at {cluster.time_ns / SECOND:.6f} s", traceback.format_exc()))
         # The exception may be the symptom of a broken promise, or may recur when the logs are replayed.
@@ -227,7 +238,7 @@ def _describe_cluster(cluster: SimulatedCluster) -> str:
     layout, testbed = cluster.layout, cluster.layout.testbed
     return (
         f"{layout.coordinator_count} coordinators, {layout.shard_count} shards, {layout.worker_count} workers, "
-        f"{len(layout.regional_controllers)} regions, "
+        f"{len(layout.regional_controllers)} regions{' with schedulers' * layout.has_regional_schedulers}, "
         f"{testbed.processor_count} processors with {testbed.communication_qubits} slots, {len(testbed.links)} links, "
         f"{layout.settings.claim_protocol} claims, {layout.settings.swapping} swapping, "
         f"feed-forward through the {layout.settings.feed_forward}, {layout.settings.policy}, "
@@ -283,7 +294,7 @@ def _schedule_changes(
 def _submit_programs(cluster: SimulatedCluster, random: Random, delay_ns: int = 0) -> list[int]:
     """Return the times of the submissions."""
     processor_count, times_ns = cluster.layout.testbed.processor_count, []
-    is_purifying = cluster.simulator.seed >= FIRST_PURIFYING_SEED
+    is_purifying = FIRST_PURIFYING_SEED <= cluster.simulator.seed < FIRST_SCHEDULER_SEED
     for index in range(random.randint(2, 5)):
         processors = random.sample(range(processor_count), random.randint(2, 3))
         program = generate_mirror_program(
@@ -307,6 +318,21 @@ def _submit_programs(cluster: SimulatedCluster, random: Random, delay_ns: int = 
         if random.random() < 0.15:
             cluster.cancel(job, at_ns + random.randrange(PROGRAM_DURATION_NS))
         times_ns.append(at_ns)
+    return times_ns
+
+
+def _add_competition(cluster: SimulatedCluster, random: Random) -> list[int]:
+    """Submit a burst, in which one user has a quota and some programs a deadline. Return the time of each."""
+    user = User("limited", max_active_programs=random.randint(1, 2))
+    cluster.client.start_task(cluster.client.call(cluster.groups[0], CreateUser(user, hash_token(user.name)), User))
+    start_ns = cluster.time_ns + random.randrange(FAULT_PERIOD_NS // 2, FAULT_PERIOD_NS * 3 // 4)
+    times_ns = [start_ns + random.randrange(PROGRAM_DURATION_NS) for _ in range(random.randint(3, 8))]
+    for at_ns in times_ns:
+        processors = random.sample(range(cluster.layout.testbed.processor_count), random.randint(2, 4))
+        program = generate_mirror_program(random, partition=processors * 2, gate_count=30, pinned=random.random() < 0.7)
+        submission = msgspec.structs.replace(program.submission, deadline_s=random.choice((None, None, 600.0)))
+        name = random.choice((user.name, "user-0", "user-1"))
+        cluster.submit(submission, name, at_ns=at_ns, expected=program.expected, retry_overload=random.random() < 0.7)
     return times_ns
 
 

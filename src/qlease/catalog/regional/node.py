@@ -1,0 +1,185 @@
+"""A node of the role `scheduler`. Callers find a region's active one as they find the leader of a replica group."""
+
+from collections import Counter
+
+import msgspec
+import numpy as np
+
+from qlease.catalog.leader import TICK_NS, build_route_model, compute_status_delay_ns, create_client
+from qlease.catalog.planning.reports import ClusterConditions
+from qlease.catalog.planning.scheduler import Scheduler
+from qlease.catalog.planning.tasks import run_steps
+from qlease.catalog.refusal_log import RefusalLog
+from qlease.catalog.regional.keeper import RegionalKeeper
+from qlease.catalog.regional.messages import SYNC_INTERVAL_NS, RegionReport, RegionUpdate
+from qlease.catalog.regional.session import RegionSession
+from qlease.catalog.state.regions import AdmissionOutcome, Change
+from qlease.model.errors import UnavailableError
+from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import SchedulerRequest, User
+from qlease.protocol.cluster_map import ClusterMap
+from qlease.protocol.layout import Layout, get_node_index
+from qlease.protocol.node import Environment, Kind
+from qlease.raft.service import GetReplicaStatus, ReplicaStatus, fail_on_error
+from qlease.runtime.router import RoutedNode
+from qlease.runtime.rpc.requests import Reply, decode_request
+from qlease.scheduler.performance.network import Network
+from qlease.scheduler.placement.planner import load_policy
+from qlease.scheduler.reservations.program import ScheduledProgram
+
+# Without an update for this long, the scheduler takes no requests, and the timeouts of its programs stop.
+MAX_SILENCE_NS = SECOND
+# A report is sent on every second tick, and every fourth has the usage and the devices' loads.
+_REPORT_TICK_COUNT = 2
+_FULL_REPORT_PERIOD = 4
+
+_request_decoder: msgspec.msgpack.Decoder[SchedulerRequest | GetReplicaStatus] = msgspec.msgpack.Decoder(
+    SchedulerRequest | GetReplicaStatus
+)
+
+
+class SchedulerNode:
+    """`scheduler` is None while the node stands by. Pass each new cluster map to `apply_map`."""
+
+    def __init__(self, environment: Environment, layout: Layout, has_real_hosts: bool = False) -> None:
+        self.environment = environment
+        self.scheduler: Scheduler | None = None
+        self._has_real_hosts = has_real_hosts
+        self._tick_count = self._report_count = 0
+        self._client = create_client(environment, layout)
+        self._load_layout(layout)
+
+    def apply_map(self, cluster_map: ClusterMap) -> None:
+        if (layout := cluster_map.get_node_layout(self.environment.name)) != self._layout:
+            self._close_session()
+            self._load_layout(layout)
+
+    def handle_message(self, sender: str, payload: bytes) -> None:
+        if payload[0] == Kind.REQUEST:
+            request, reply = decode_request(self.environment, sender, payload, _request_decoder)
+            with fail_on_error(reply):
+                self._handle_request(request, reply)
+        elif payload[0] == Kind.CATALOG:
+            self._session.request_sync()
+        else:
+            self._client.handle_message(sender, payload)
+
+    def advance(self) -> int:
+        if not self._is_listed:
+            return self.environment.read_clock() + 60 * SECOND
+        due_ns = self._advance_scheduler(self.scheduler) if self.scheduler else self.environment.read_clock() + SECOND
+        return min(due_ns, self._session.advance(), self._client.advance())
+
+    def build_report(self) -> RegionReport | None:
+        if (scheduler := self.scheduler) is None or self._tick_count < self._report_count * _REPORT_TICK_COUNT:
+            return None
+        self._report_count += 1
+        counts = msgspec.structs.replace(
+            scheduler.count_programs(), recent_refusals=scheduler.decisions.refusal_log.list_refusals()
+        )
+        if self._report_count % _FULL_REPORT_PERIOD != 1:
+            return RegionReport(scheduler.measure_backlog(), counts)
+        usage_s = self._keeper.dispatcher.shares.measure_usage_s()
+        return RegionReport(scheduler.measure_backlog(), counts, scheduler.measure_loads(), usage_s)
+
+    def handle_update(self, update: RegionUpdate, changes: list[tuple[Change, AdmissionOutcome | None]]) -> None:
+        if update.users is not None:
+            self._users.clear()
+            self._users.update((user.name, user) for user in update.users)
+        if self.scheduler is None:
+            self.scheduler = self._create_scheduler()
+            run_steps(self._keeper.restore_programs(update.records))
+        else:
+            self._keeper.apply_update(update, changes)
+        dispatcher = self._keeper.dispatcher
+        dispatcher.quota_gate.other_counts = Counter(update.other_counts)
+        if update.other_backlog is not None:
+            self.scheduler.other_backlog = update.other_backlog
+        if update.other_usage_s is not None:
+            dispatcher.shares.other_usage_s = update.other_usage_s
+        self.scheduler.set_devices(update.devices)
+        if update.conditions is not None:
+            self._apply_conditions(self.scheduler, update.conditions)
+
+    def handle_session_end(self) -> None:
+        self._close_session()
+        self._open_session()
+
+    @property
+    def _is_serving(self) -> bool:
+        return self._conditions is not None and self._session.silence_ns < MAX_SILENCE_NS * self._time_scale
+
+    def _load_layout(self, layout: Layout) -> None:
+        self._layout, self._is_listed = layout, self.environment.name in layout.list_schedulers()
+        self._time_scale = max(layout.testbed.time_scale, 1.0)
+        self._policy = load_policy(layout.settings.placement)
+        if self._is_listed:
+            self._network = Network(
+                build_route_model(layout, self._has_real_hosts, get_node_index(self.environment.name))
+            )
+        self._open_session()
+
+    def _open_session(self) -> None:
+        self._session = RegionSession(self.environment, self._layout, self._client, self)
+        self._users: dict[str, User] = {}
+        self._conditions: ClusterConditions | None = None
+        self._tick_count = self._report_count = 0
+
+    def _close_session(self) -> None:
+        """A new client drops the responses to the calls of this scheduler."""
+        self._session.close()
+        if self.scheduler is not None:
+            self._keeper.abort_admissions()
+            self.scheduler, self._client = None, create_client(self.environment, self._layout)
+
+    def _create_scheduler(self) -> Scheduler:
+        environment, layout = self.environment, self._layout
+        keeper = RegionalKeeper(
+            environment, layout, self._session, self._users, self._client, self._network, self._policy
+        )
+        # The end of a program reaches its own scheduler, the catalog and this scheduler in turn.
+        status_delay_ns = compute_status_delay_ns(layout) + round(3 * SYNC_INTERVAL_NS * self._time_scale)
+        scheduler = Scheduler(environment, layout, keeper, RefusalLog(), status_delay_ns, self._is_awaiting_measurement)
+        self._keeper, keeper.admit_provisional = keeper, scheduler.decisions.admit_reserved_program
+        return scheduler
+
+    def _is_awaiting_measurement(self, program: ScheduledProgram) -> bool:
+        return program.demand.deadline_s is not None and (
+            self._conditions is None or not self._conditions.round_trips_ns
+        )
+
+    def _apply_conditions(self, scheduler: Scheduler, conditions: ClusterConditions) -> None:
+        self._conditions, keeper = conditions, self._keeper
+        self._tick_count += 1
+        if conditions.round_trips_ns:
+            self._network.model.round_trips.set_values(np.frombuffer(conditions.round_trips_ns, np.int64))
+        for shard, status in conditions.memory.items():
+            if not keeper.is_following(shard):
+                keeper.memory.update_shard(shard, status, ())
+        scheduler.apply_conditions(conditions, TICK_NS * self._time_scale / SECOND)
+
+    def _advance_scheduler(self, scheduler: Scheduler) -> int:
+        """Nothing starts before the running limit is known."""
+        keeper, now_ns = self._keeper, self.environment.read_clock()
+        due_ns = scheduler.advance() if self._conditions is not None else now_ns + SECOND
+        keeper.remove_departed()
+        for shard in keeper.shards:
+            if keeper.is_following(shard.index):
+                due_ns = min(due_ns, shard.renew_poll(now_ns))
+        return now_ns if scheduler.decisions.has_work and self._conditions is not None else due_ns
+
+    def _handle_request(self, request: SchedulerRequest | GetReplicaStatus, reply: Reply) -> None:
+        if isinstance(request, GetReplicaStatus):
+            reply.send(ReplicaStatus(None, self._session.epoch, self._is_serving, True, 0, 0))
+        elif not self._is_listed:
+            raise UnavailableError(f"{self.environment.name} has been removed from the cluster")
+        elif self.scheduler is not None and self._is_serving:
+            self.scheduler.handle_request(request, reply)
+        else:
+            reply.redirect(None)
+
+
+def create_scheduler_node(environment: Environment, layout: Layout, has_real_hosts: bool) -> RoutedNode[SchedulerNode]:
+    router = RoutedNode(environment, layout, lambda routed: SchedulerNode(routed, layout, has_real_hosts))
+    router.maps.subscribe(router.node.apply_map)
+    return router

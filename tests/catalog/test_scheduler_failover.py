@@ -1,0 +1,71 @@
+"""A region's scheduler moves to a standby when its node fails, and no program notices."""
+
+import pytest
+
+from qlease.catalog.regional.messages import TAKEOVER_NS
+from qlease.model.time_units import SECOND
+from qlease.protocol.layout import get_coordinator
+from qlease.verify.simulation.map_changes import SimulatedOperator
+from tests.catalog.regions import RegionalCluster, build_program
+from tests.verify.tight_deadlines import build_submission, submit_with_tightest_deadline
+
+
+def submit_competing_programs(cluster):
+    """One runs across the regions, one holds the first region and waits, and one waits in the first."""
+    for processors in [(2, 3), (1, 3), (1, 2)]:
+        cluster.submit_now(build_program(processors, 2))
+    cluster.run_for(0.3)
+
+
+@pytest.mark.parametrize("region", [0, 1])
+def test_standby_takes_over_in_time_and_keeps_the_running_programs(region):
+    cluster = RegionalCluster(coordinator_count=3)
+    submit_competing_programs(cluster)
+    first, standby = cluster.layout.rank_schedulers(region)
+    cluster.crash_node(first)
+    cluster.simulator.run_for(TAKEOVER_NS)
+    assert cluster.find_scheduler(region) == standby
+    cluster.finish_programs()
+    assert [job.status.rollback_count for job in cluster.jobs] == [0, 0, 0]
+    cluster.start_node(first)
+    assert cluster.simulator.wait_until(lambda: cluster.find_scheduler(region) == first, 10 * SECOND)
+
+
+def test_paused_scheduler_commits_nothing_after_it_was_replaced():
+    cluster = RegionalCluster(coordinator_count=3)
+    cluster.simulator.pause_node(cluster.find_scheduler(0), 2 * SECOND)
+    for _ in range(3):
+        cluster.submit(build_program((0, 1), 2))
+    assert len(cluster.finish_programs()) == 3
+
+
+def test_election_in_the_catalog_moves_no_scheduler():
+    cluster = RegionalCluster(coordinator_count=3)
+    epochs = [owner.epoch for owner in cluster.get_state().regions.assignments.owners.values()]
+    submit_competing_programs(cluster)
+    cluster.crash_node(cluster.find_leader(cluster.groups[0]))
+    cluster.finish_programs()
+    assert [owner.epoch for owner in cluster.get_state().regions.assignments.owners.values()] == epochs
+
+
+@pytest.mark.parametrize("coordinator", range(3))
+def test_tightest_deadline_is_met_through_the_failure_of_any_coordinator(coordinator):
+    cluster = RegionalCluster(coordinator_count=3)
+    cluster.submit_now(build_submission(1, 2, 2000, first_processor=1), "other")
+    job = submit_with_tightest_deadline(cluster, build_submission(2, 2, 150, first_processor=1))
+    for name in cluster.simulator.hosts:
+        if get_coordinator(name) == coordinator and not name.startswith("gateway"):
+            cluster.crash_node(name)
+    assert cluster.finish_programs()[1] <= job.status.deadline_s
+
+
+def test_programs_continue_while_the_schedulers_are_removed_and_added():
+    cluster = RegionalCluster(coordinator_count=3)
+    operator = SimulatedOperator(cluster)
+    for is_regional in (False, True):
+        submit_competing_programs(cluster)
+        operator.start_change(lambda _, is_regional=is_regional: {"has_regional_schedulers": is_regional})
+        assert cluster.simulator.wait_until(lambda: not operator.pending_count, 20 * SECOND)
+        assert bool(cluster.get_state().regions.assignments.processor_regions) == is_regional
+    cluster.finish_programs()
+    assert {job.status.rollback_count for job in cluster.jobs} == {0}
