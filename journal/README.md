@@ -40,6 +40,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [How far long routes can go](long-route-limit.md)
 - [Long routes on small hosts](long-routes-on-small-hosts.md)
 - [Why links idle under `adjacent`](idle-links.md)
+- [Purification](purification.md)
 
 ## Ledger
 
@@ -57,6 +58,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 
 ## Consensus and storage
 
+- [One function chooses the leader](leader-choice.md)
 - [Consensus: stalls, failover and the record store](consensus-performance.md)
 - [Losing a coordinator at peak load](failover.md)
 - [Catching up at peak load](catch-up.md)
@@ -115,6 +117,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [`transpile` is checked against its own input](transpile-input.md)
 - [Explanations, sweeps and the Qiskit adapter](researcher-tools.md)
 - [Output directories only gain files](output-directories.md)
+- [Dashboards on many gateways](aggregators.md)
 
 ## Processes and deployment
 
