@@ -273,3 +273,13 @@ def test_restarted_catalog_leader_does_not_take_a_dead_worker_for_one_that_is_st
     cluster.crash_node("worker-1")
     assert has_progress(cluster, job, MOVE_LIMIT_NS)
     check_outcome(cluster, auditor, job)
+
+
+def test_hosts_that_compile_at_different_speeds_keep_their_workers():
+    cluster = SimulatedCluster(build_layout(build_line_testbed(4), 3, coordinator_count=3, spare_count=1))
+    start_times_s = {"spare-0": 15, "worker-0": 17, "worker-1": 25, "worker-2": 36}
+    for name, time_s in start_times_s.items():
+        cluster.crash_node(name)
+        cluster.simulator.schedule(time_s * SECOND, cluster.start_node, name)
+    cluster.run_until(38 * SECOND)
+    assert cluster.simulator.hosts[cluster.find_leader(cluster.groups[0])].process.node.owners == {}

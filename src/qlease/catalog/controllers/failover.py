@@ -29,6 +29,8 @@ _SILENT_TICKS: Final = 2
 _DISCONNECTED_TICKS: Final = 24
 # The nodes of a new cluster start in any order, so one that has never answered gets longer.
 _START_TICKS: Final = 80
+# A first start compiles the kernel, so that time grows by this multiple of the time until the first node answers.
+_START_SPREAD_FACTOR: Final = 2
 # A worker that left its home again within `_RELAPSE_TICKS` of a return stays away for at least `_PENALTY_TICKS`.
 _RELAPSE_TICKS: Final = 480
 _PENALTY_TICKS: Final = 80
@@ -94,7 +96,7 @@ class _WorkerMover:
         self._router = router
         self._layout = layout
         self._workers = layout.list_workers()
-        self._grace_ticks = grace_ticks
+        self._grace_ticks, self._has_heard_node = grace_ticks, False
         self._tick = self._broadcast_tick = 0
         # The tick of each node's last sign of life, and of the first unanswered probe.
         self._heard_ticks: dict[str, int | None] = dict.fromkeys(self._workers + layout.list_spares())
@@ -319,6 +321,8 @@ class _WorkerMover:
         self._router.send_table(shard_leader, is_request=True, forward_to=node)
 
     def _record_life(self, node: str, tick: int) -> None:
+        if not self._has_heard_node:
+            self._grace_ticks, self._has_heard_node = self._grace_ticks + _START_SPREAD_FACTOR * self._tick, True
         self._heard_ticks[node] = tick
         self._probe_ticks.pop(node, None)
 
