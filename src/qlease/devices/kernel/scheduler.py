@@ -45,25 +45,21 @@ class Scheduler:
         self._pool_links: dict[int, Records] = {}
         self._indices: dict[int, int] = {}
         self._next_ns = NEVER_NS
+        # The sum of the pauses, which every time of the last `advance` includes. A record's field is slow to read.
+        self.pause_ns = 0
 
     @property
     def next_event_ns(self) -> int:
-        return NEVER_NS if self._next_ns == NEVER_NS else self._next_ns + int(self._counters.pause_ns)
+        return NEVER_NS if self._next_ns == NEVER_NS else self._next_ns + self.pause_ns
 
     @property
     def time_ns(self) -> int:
         """No event and no input takes effect before this time."""
-        return int(self._counters.now_ns + self._counters.pause_ns)
-
-    @property
-    def pause_ns(self) -> int:
-        """The sum of the pauses, which every time of the last `advance` includes."""
-        return int(self._counters.pause_ns)
+        return int(self._counters["now_ns"]) + self.pause_ns
 
     def skip_idle_time(self, time_ns: int) -> None:
         """Move `time_ns` forward to the argument, or to the next event if that is earlier."""
-        counters = self._counters
-        counters.now_ns = max(counters.now_ns, min(time_ns - counters.pause_ns, self._next_ns))
+        self._counters["now_ns"] = max(self.time_ns, min(time_ns, self.next_event_ns)) - self.pause_ns
 
     def start_run(self, tables: RunTables, lease: Lease, time_ns: int) -> int:
         """Start at `time_ns`, or after the events that have already run. Return that time."""
@@ -93,7 +89,7 @@ class Scheduler:
             self._pool_links[run] = np.setdiff1d(tables.stops["link"], [-1]).astype(np.int64)
             self._change_pools(run, self._pool_links[run], 1, start_ns)
         self.set_lease(lease, time_ns)
-        return start_ns + int(self._counters.pause_ns)
+        return start_ns + self.pause_ns
 
     def set_lease(self, lease: Lease, time_ns: int) -> None:
         """The operations that only this lease covers start at `time_ns` or later."""
@@ -112,14 +108,13 @@ class Scheduler:
 
     def advance(self, earliest_ns: int, horizon_ns: int, max_event_count: int) -> int:
         """Run events up to `horizon_ns`. Return the pause of the testbed that delays the first to `earliest_ns`."""
-        counters, pause_ns = self._counters, max(earliest_ns - self.next_event_ns, 0)
-        if pause_ns:
+        if pause_ns := max(earliest_ns - self.next_event_ns, 0):
             self._pause_kernel(pause_ns)
-        counters.horizon_ns = horizon_ns - counters.pause_ns
+        self._counters["horizon_ns"] = horizon_ns - self.pause_ns
         # A return for lack of space restarts the count, which the growth of the arrays makes rare.
         for _ in range(2):
             self._next_ns = int(scheduling.run_events(self._memory.tables, max_event_count))
-            if self._next_ns > counters.horizon_ns:
+            if self.next_event_ns > horizon_ns:
                 break
             self._memory.provide_headroom()
         return pause_ns
@@ -129,7 +124,7 @@ class Scheduler:
 
     def take_faulted_runs(self) -> list[int]:
         """Return the runs that have used up the pair IDs of an operation. No event runs until they are stopped."""
-        if not self._counters.fault_count:
+        if not self._counters["fault_count"]:
             return []
         self._counters.fault_count, runs = 0, self._memory.tables.runs
         return [number for number, run in self._indices.items() if runs[run].is_faulted]
@@ -141,7 +136,7 @@ class Scheduler:
     def list_busy_runs(self, time_ns: int) -> list[int]:
         """Return the runs with a local operation that ends after `time_ns`."""
         runs = self._memory.tables.runs
-        numbers = runs["number"][runs["busy_until_ns"] + self._counters.pause_ns > time_ns].tolist()
+        numbers = runs["number"][runs["busy_until_ns"] + self.pause_ns > time_ns].tolist()
         return [number for number in numbers if number in self._indices]
 
     def count_heralds(self) -> dict[int, int]:
@@ -154,7 +149,7 @@ class Scheduler:
         return _index_nonzero_values(processors["slot_count"] - processors["free_count"])
 
     def _pause_kernel(self, duration_ns: int) -> None:
-        self._counters.pause_ns += duration_ns
+        self._counters["pause_ns"] = self.pause_ns = self.pause_ns + duration_ns
 
     def _change_pools(self, run: int, links: Records, change: int, time_ns: int) -> None:
         while len(links):
