@@ -11,10 +11,12 @@ import argparse
 import contextlib
 import itertools
 import json
+import math
 import os
 import secrets
 import shutil
 import signal
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -37,6 +39,7 @@ from qlease.verify.circuits import generate_mirror_program
 BELL = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; creg c[2]; x q[0]; cx q[0], q[1]; measure q -> c;'
 CLIENT_COUNT = 3
 SETTLING_S = 1.5
+MAX_PAUSE_S = 2
 HOSTS = [f"127.0.0.{number}" for number in range(21, 28)]
 
 
@@ -48,6 +51,7 @@ class Session:
         self.build_directory.mkdir()
         self.environment = os.environ | {"PYTHONPATH": os.pathsep.join([str(self.build_directory), *sys.path[1:]])}
         self.waits, self.keys, self.is_stopped = [], [], threading.Event()
+        self.longest_pause_s = 0.0
 
     def start_command(self, *arguments, **options):
         return subprocess.Popen([sys.executable, "-m", "qlease", *map(str, arguments)], env=self.environment, **options)
@@ -85,13 +89,14 @@ class Session:
     def read_results(self, keys):
         """Resubmit `keys`, and return the bytes of their programs, results and pairs."""
         cluster, bodies = open_cluster(self.data_directory), []
+        context = ssl.create_default_context(cafile=cluster.ca_file)
         with self.connect() as client:
             for key, program_id in keys:
                 assert client.submit(BELL, shots=10, ideal=True, partition=[0, 1], idempotency_key=key).id == program_id
                 for path in ("", "/results", "/pairs"):
                     headers = {"Authorization": f"Bearer {cluster.admin_token}"}
                     request = urllib.request.Request(f"{cluster.urls[0]}/v1/programs/{program_id}{path}", None, headers)
-                    with urllib.request.urlopen(request) as response:
+                    with urllib.request.urlopen(request, context=context) as response:
                         bodies.append(response.read())
         return bodies
 
@@ -101,8 +106,10 @@ class Session:
         yield
         duration_s = time.monotonic() - started_at
         time.sleep(SETTLING_S)
-        waits_s = [end - start for start, end in self.waits if end > started_at]
-        print(f"| {name} | {duration_s:.1f} | {max(waits_s, default=float('inf')):.2f} |", flush=True)
+        waits = [(end - start, start - started_at) for start, end in self.waits if end > started_at]
+        pause_s, offset_s = max(waits, default=(math.inf, 0))
+        self.longest_pause_s = max(self.longest_pause_s, pause_s)
+        print(f"| {name} | {duration_s:.1f} | {pause_s:.2f} | {offset_s:.1f} |", flush=True)
 
     def change(self, *arguments, expected_status=0):
         with self.measure_step(" ".join(map(str, arguments)) + " (refused)" * bool(expected_status)):
@@ -110,9 +117,16 @@ class Session:
                 "cluster", *arguments, "--data-dir", self.data_directory, expected_status=expected_status
             )
 
+    def find_host(self, coordinator):
+        (cluster := open_cluster(self.data_directory)).check_connection()
+        return cluster.config.addresses[cluster.layout.list_catalog_replicas()[coordinator]].host
+
+    def install_later_release(self):
+        return Path(shutil.copy(Path(__file__).with_name("next_release.py"), self.build_directory / "sitecustomize.py"))
+
     @contextlib.contextmanager
     def run_load(self):
-        print("| Change | Duration (s) | Longest pause (s) |\n|---|---|---|")
+        print("| Change | Duration (s) | Longest pause (s) | Its start (s) |\n|---|---|---|---|")
         with ThreadPoolExecutor(CLIENT_COUNT + 1) as executor:
             tasks = [executor.submit(self.submit_bell_circuits) for _ in range(CLIENT_COUNT)]
             tasks.append(executor.submit(self.follow_long_programs))
@@ -132,6 +146,7 @@ class Session:
         assert self.read_results(keys) == expected_bodies
         self.read_results(self.keys[:: len(self.keys) // 100 + 1])
         print(f"No program failed, and {len(keys)} earlier programs are byte-identical.")
+        print(f"The longest pause was {self.longest_pause_s:.2f} s, and the limit is {MAX_PAUSE_S} s.")
 
 
 @contextlib.contextmanager
@@ -178,13 +193,12 @@ def change_local_cluster(root, options):
 
 def upgrade_local_cluster(root, options):
     with run_local_cluster(root, options) as session, session.connect() as client:
-        later_release = session.build_directory / "sitecustomize.py"
         for is_later in (True, False, True):
-            shutil.copy(
-                Path(__file__).with_name("next_release.py"), later_release
-            ) if is_later else later_release.unlink()
             if is_later:
+                later_release = session.install_later_release()
                 assert "lack protocol version" in session.change("upgrade", expected_status=1)
+            else:
+                later_release.unlink()
             session.change("restart")
             assert "gated_creations" not in client.get_cluster_status()["counters"]
         session.change("upgrade")
@@ -232,10 +246,6 @@ class Deployment(Session):
         for name in cluster.config.addresses:
             get_record_path(cluster.directory, cluster.config, name).unlink(missing_ok=True)
 
-    def find_host(self, coordinator):
-        (cluster := open_cluster(self.data_directory)).check_connection()
-        return cluster.config.addresses[cluster.layout.list_catalog_replicas()[coordinator]].host
-
     def wait_for_replicas_to_stop(self, host):
         """A supervisor exits if its plan has no node left for it."""
         while self.supervisors[host].poll() is None:
@@ -254,10 +264,20 @@ class Deployment(Session):
         cluster = open_cluster(self.data_directory)
         cluster.wait_until_ready(cluster.layout.list_replicas())
 
+    def restart_hosts(self):
+        for host in self.supervisors:
+            self.run_command("cluster", "restart", "--data-dir", self.root / host)
+
+    def audit_hosts(self):
+        """Check every promise on the stopped hosts' data and the devices' traces, as after `collect.yml`."""
+        for path in self.root.glob("127.*/nodes/*"):
+            shutil.copytree(path, self.data_directory / "nodes" / path.name, dirs_exist_ok=True)
+        print(self.run_command("audit", "--data-dir", self.data_directory), end="")
+
 
 def change_members(root, options):
     hosts = [f"127.0.0.{number}" for number in range(31, 42)]
-    with contextlib.closing(session := Deployment(root, hosts[:5], options)):
+    with contextlib.closing(session := Deployment(root, hosts[:5], [*options, "--set", "trace=true"])):
         session.start_hosts()
         with session.run_load():
             session.add_hosts(dict(zip(hosts[5:7], (3, 4), strict=True)))
@@ -275,10 +295,18 @@ def change_members(root, options):
                 session.stop_hosts([host])
             session.change("remove-host", host := session.find_host(2))
             session.stop_hosts([host])
+            session.install_later_release()
+            with session.measure_step("restart every host with a later release"):
+                session.restart_hosts()
+            session.change("upgrade")
+            with session.connect() as client:
+                assert client.get_cluster_status()["counters"]["gated_creations"] > 0
             assert "falls from 2 to 1" in session.change("resize", "--coordinators", 3)
         keys, lost_host = session.keys[:: len(session.keys) // 20], session.find_host(2)
         expected_bodies, live_hosts = session.read_results(keys), set(session.supervisors) - {lost_host}
         session.stop_hosts()
+        session.audit_hosts()
+        shutil.rmtree(session.data_directory / "nodes")
         session.start_hosts(live_hosts, waits=False)
         session.wait_for_gateway()
         assert session.read_results(keys) == expected_bodies

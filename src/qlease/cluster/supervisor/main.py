@@ -3,10 +3,8 @@
 Nodes are its children, each in its own process group, and the kernel kills them if the supervisor dies.
 """
 
-import collections
 import contextlib
 import gc
-import importlib
 import logging
 import os
 import resource
@@ -39,7 +37,7 @@ from qlease.cluster.supervisor.control import (
     write_message,
 )
 from qlease.cluster.supervisor.ports import PortBindings
-from qlease.cluster.supervisor.preloading import KernelPreloader
+from qlease.cluster.supervisor.preloading import Preloader
 from qlease.cluster.supervisor.shard_drain import drain_shards
 from qlease.cluster.voter_records import scope_local_records
 from qlease.model.errors import InvalidInputError, QleaseError
@@ -55,8 +53,6 @@ MAX_RESTART_DELAY_S: Final = 5.0
 # A node that ran for this long restarts after the minimum delay.
 STABLE_UPTIME_S: Final = 3.0
 STOP_SIGNALS: Final = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
-# Gateways and catalogs import their large libraries themselves, in parallel, and workers do not inherit them.
-SHARED_MODULE_BY_ROLE: Final = {"ledger": "qlease.ledger.service"}
 
 logger = logging.getLogger("qlease.cluster.supervisor")
 
@@ -69,7 +65,7 @@ class NodeProcess:
     crash_count: int = 0
     is_stopping: bool = False
     started_at: float = 0.0
-    restart_at: float | None = None
+    restart_at: float | None = 0.0
     restart_delay_s: float = 0.0
     standby_pid: int | None = None
 
@@ -93,7 +89,7 @@ class Supervisor:
         self._has_node_sessions = request_cluster_share(config)
         self._nodes = {name: NodeProcess(name, epoch) for name, epoch in self._list_epochs().items()}
         self._port_bindings = PortBindings()
-        self._preloader = KernelPreloader()
+        self._preloader = Preloader()
         self._is_stop_requested = False
         self._signal_reader, self._signal_writer = socket.socketpair()
         self._listener = socket.socket(socket.AF_UNIX)
@@ -109,7 +105,7 @@ class Supervisor:
                 "%s rejects writes; until that ends, commands cannot reach this supervisor", self._directory.path
             )
         try:
-            self._start_all_nodes()
+            self._start_due_nodes()
             while not self._should_stop():
                 self._handle_events()
                 if not self._is_listening:
@@ -136,20 +132,6 @@ class Supervisor:
         groups = ([*names.intersection(layout.list_ledger_replicas(shard))] for shard in range(layout.shard_count))
         return [sorted(group) for group in groups if len(group) >= count_majority(layout.coordinator_count)]
 
-    def _start_all_nodes(self) -> None:
-        """Fork every node. What several nodes import is imported here first, so that they share its time and memory."""
-        role_counts = collections.Counter(map(get_role, self._nodes))
-        for node in self._nodes.values():
-            if (role := get_role(node.name)) in DEVICE_ROLES:
-                node.restart_at = 0.0
-                continue
-            if role_counts[role] > 1:
-                importlib.import_module(SHARED_MODULE_BY_ROLE.get(role, "qlease.protocol.ledger_api"))
-            # A collection never writes to frozen objects, so their pages stay shared.
-            gc.freeze()
-            self._start_node(node, reuses_imports=True)
-        self._start_due_nodes()
-
     def _list_epochs(self) -> dict[str, int]:
         """Return the nodes that this machine must run, with the epoch of each."""
         if (host := self._options.host) is None:
@@ -172,9 +154,7 @@ class Supervisor:
         outdated = [node for name, node in self._nodes.items() if epochs.get(name) != node.epoch]
         self._stop_nodes(outdated)
         self._nodes = {
-            name: node
-            if (node := self._nodes.get(name)) and node not in outdated
-            else NodeProcess(name, epoch, restart_at=0.0)
+            name: node if (node := self._nodes.get(name)) and node not in outdated else NodeProcess(name, epoch)
             for name, epoch in epochs.items()
         }
 
@@ -233,13 +213,15 @@ class Supervisor:
     def _start_due_nodes(self) -> None:
         for node in self._nodes.values():
             if node.restart_at is not None and node.restart_at <= time.monotonic():
-                is_device = get_role(node.name) in DEVICE_ROLES
+                # A later process of any other role has a new interpreter, without the memory of the kernel.
+                is_forked = get_role(node.name) in DEVICE_ROLES or not node.started_at
                 try:
-                    if is_device and not self._preloader.try_load():
+                    if is_forked and not self._preloader.try_load(get_role(node.name)):
                         node.restart_at = time.monotonic() + POLL_INTERVAL_S
                         continue
+                    # A collection never writes to frozen objects, so their pages stay shared.
                     gc.freeze()
-                    self._start_node(node, is_device and self._preloader.is_current())
+                    self._start_node(node, is_forked and self._preloader.is_current())
                 except OSError:
                     logger.exception("cannot start a node", extra={"node_name": node.name})
                     node.restart_at = time.monotonic() + MAX_RESTART_DELAY_S

@@ -1,18 +1,22 @@
-"""Loads the kernel into the supervisor, whose workers and spares then share its memory and restart at once."""
+"""Loads code into the supervisor. The nodes that it forks then share that memory, and start with little CPU time."""
 
 import contextlib
+import importlib
 import os
 import subprocess
 import sys
 from functools import partial
 from typing import Final
 
+from qlease.protocol.layout import DEVICE_ROLES
 from qlease.runtime.processes.controls import exit_with_parent
 
 _COMPILE_STATEMENT: Final = "from qlease.devices.kernel.compilation import compile_kernels; compile_kernels()"
+# Gateways and catalogs import their large libraries themselves, in parallel, and workers do not inherit them.
+_MODULE_BY_ROLE: Final = {"ledger": "qlease.ledger.service"}
 
 
-class KernelPreloader:
+class Preloader:
     """One child fills an empty cache, because the supervisor must answer commands meanwhile."""
 
     def __init__(self) -> None:
@@ -20,9 +24,13 @@ class KernelPreloader:
         self._is_loaded = False
         self._modified_times_ns = _read_modified_times_ns()
 
-    def try_load(self) -> bool:
+    def try_load(self, role: str) -> bool:
         """Return False while the child compiles. Without a writable cache, each worker compiles for itself."""
-        if self._is_loaded or not self.is_current():
+        if not self.is_current():
+            return True
+        if role not in DEVICE_ROLES or self._is_loaded:
+            importlib.import_module(_MODULE_BY_ROLE.get(role, "qlease.protocol.ledger_api"))
+            self._modified_times_ns = _read_modified_times_ns()
             return True
         import qlease.devices.worker  # noqa: F401
         from qlease.devices.kernel.compilation import compile_kernels, get_cache_marker
