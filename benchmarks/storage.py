@@ -3,12 +3,13 @@
     python benchmarks/storage.py fill DATA_DIRECTORY --count 1000
     python benchmarks/storage.py multiply DATA_DIRECTORY --count 1000000
     python benchmarks/storage.py measure DATA_DIRECTORY
+    python benchmarks/storage.py repair DATA_DIRECTORY --rate 5 --learner-core 3
     python benchmarks/storage.py archive DATA_DIRECTORY --url file:///PATH
     python benchmarks/storage.py expire DATA_DIRECTORY
 
 `multiply` writes copies of the stored programs into the files of a stopped cluster with one shard. `measure` restarts
-one ledger replica and empties its directory, and `expire` deletes every finished program, so use a cluster that holds
-nothing of value. Each command prints JSON lines.
+one ledger replica and empties its directory, `repair` replaces one, and `expire` deletes every finished program, so use
+a cluster that holds nothing of value. Each command prints JSON lines.
 """
 
 import argparse
@@ -19,6 +20,8 @@ import os
 import random
 import shutil
 import sqlite3
+import subprocess
+import sys
 import time
 from collections import defaultdict
 from functools import partial
@@ -29,9 +32,11 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from qlease.cluster.changes import ChangeWait, fetch_map, request_change
 from qlease.cluster.launcher import ClusterHandle, open_cluster
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.stored.programs import ClosedProgram
+from qlease.model.errors import QleaseError
 from qlease.raft.inspection import load_replica
 from qlease.storage.encoding import Position, Snapshot, encode_snapshot
 from qlease.storage.records.database import RECORDS_FILE
@@ -247,6 +252,34 @@ def measure_restarts(cluster: ClusterHandle, role: str, is_disk_emptied: bool, c
     print_record(node=follower.name, is_disk_emptied=is_disk_emptied, restart_s=durations_s, peak_mib=peak_mib)
 
 
+def measure_repair(cluster: ClusterHandle, rate: float, learner_core: int | None, round_count: int) -> None:
+    """Replace a replica as a repair does. Compare the waits under load while its successor is stopped and runs."""
+    old_name = cluster.layout.list_ledger_replicas(0)[-1]
+    cluster.stop_node(old_name)
+    shutil.rmtree(cluster.directory.get_node_directory(old_name))
+    layout = fetch_map(cluster).layout.replace_replicas([old_name])
+    learner = layout.list_ledger_replicas(0)[-1]
+    with contextlib.suppress(QleaseError):
+        request_change(cluster, "repair", lambda current: replace(current, layout=layout), ChangeWait(timeout_s=5))
+    records_file, started_s = cluster.directory.get_node_directory(learner) / RECORDS_FILE, time.monotonic()
+    command = [sys.executable, "-m", "qlease", "bench", "adjacent", "--json", "--url", ",".join(cluster.urls)]
+    command += ["--rate", str(rate), "--duration", "40", "--warm-up", "4", "--max-operations", "4000"]
+    for index in range(2 * round_count):
+        if is_transferring := index % 2 == 1:
+            cluster.start_node(learner)
+            if learner_core is not None:
+                os.sched_setaffinity(cluster.get_processes()[learner].pid, {learner_core})
+        else:
+            cluster.stop_node(learner)
+        size, environment = records_file.stat().st_size, os.environ | {"QLEASE_TOKEN": cluster.admin_token}
+        report = json.loads(subprocess.check_output([*command, "--seed", str(index // 2)], env=environment))
+        received_mib = (records_file.stat().st_size - size) // MIB
+        print_record(is_transferring=is_transferring, received_mib=received_mib, **report["waits"]["all"])
+    while fetch_map(cluster).change is not None:
+        time.sleep(1)
+    print_record(elapsed_s=round(time.monotonic() - started_s))
+
+
 async def expire_programs(session: aiohttp.ClientSession, cluster: ClusterHandle) -> None:
     """Set a retention period of 1 s until no program is stored, then remove it."""
     url, token, started_s = cluster.urls[0], cluster.admin_token, time.monotonic()
@@ -279,6 +312,8 @@ async def run_command(arguments: argparse.Namespace) -> None:
             await fill_cluster(session, cluster, arguments.count, arguments.concurrency)
         elif arguments.command == "expire":
             await expire_programs(session, cluster)
+        elif arguments.command == "repair":
+            measure_repair(cluster, arguments.rate, arguments.learner_core, arguments.restarts)
         elif arguments.command == "archive":
             await archive_programs(session, cluster, arguments.url)
         else:
@@ -293,10 +328,12 @@ async def run_command(arguments: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("command", choices=["fill", "multiply", "measure", "archive", "expire"])
+    parser.add_argument("command", choices=["fill", "multiply", "measure", "repair", "archive", "expire"])
     parser.add_argument("data_directory")
     parser.add_argument("--count", type=int, default=1000, help="programs that `fill` or `multiply` adds")
-    parser.add_argument("--restarts", type=int, default=3, help="of each kind, in `measure`")
+    parser.add_argument("--restarts", type=int, default=3, help="of each kind in `measure`, or rounds of `repair`")
+    parser.add_argument("--rate", type=float, default=10, help="programs per second during `repair`")
+    parser.add_argument("--learner-core", type=int, help="stands in for the spare host in `repair`")
     parser.add_argument("--url", help="the archive, for `archive`")
     parser.add_argument("--concurrency", type=int, default=160, help="unfinished programs during `fill`")
     asyncio.run(run_command(parser.parse_args()))
