@@ -20,9 +20,10 @@ QUBIT_PROCESSORS = [5, 5, 7, 2]
 
 
 @settings(derandomize=True, max_examples=200, deadline=None)
-@given(arrays(np.int64, tuples(integers(1, 8), integers(0, 40))), sets(integers(0, 7)))
-def test_packing_preserves_every_value(columns, unordered_indices):
-    assert np.array_equal(unpack_columns(pack_columns(columns, unordered_indices)), columns)
+@given(arrays(np.int64, tuples(integers(1, 8), integers(0, 40))), sets(integers(0, 7)), integers(0, 63))
+def test_packing_preserves_every_value(columns, unordered_indices, shift):
+    for table in (columns, np.tile(columns >> shift, 30)):
+        assert np.array_equal(unpack_columns(pack_columns(table, unordered_indices, range(0, len(table), 2))), table)
 
 
 def test_table_of_release_0_6_0_is_read():
@@ -50,10 +51,10 @@ def test_result_tables_preserve_values_that_contradict_their_predictions(source,
     assert np.array_equal(result_tables.unpack_remote_times(packed, tables, version), times)
 
 
-def test_result_page_takes_under_5_5_bytes_for_each_result():
+def test_result_page_takes_under_4_5_bytes_for_each_result():
     cluster, program = create_cluster(coordinator_count=1), generate_mirror_program(Random(1), (0, 1) * 6, 1500)
     job = cluster.submit(msgspec.structs.replace(program.submission, pinned=True, shots=0))
     assert cluster.run_until_done()
     page = cluster.call(cluster.groups[1], ReadResults(job.id, None, 0), ResultPage)
     assert page.next_start > 2000
-    assert len(zstandard.compress(msgspec.msgpack.encode(page), 1)) / page.next_start < 5.5
+    assert len(zstandard.compress(msgspec.msgpack.encode(page), 1)) / page.next_start < 4.5

@@ -4,6 +4,7 @@ from collections.abc import Collection
 from struct import Struct
 
 import numpy as np
+import zstandard
 from numpy.typing import NDArray
 
 from qlease.protocol.report_codec import ROW_FIELDS
@@ -37,6 +38,14 @@ _HAS_BASES = 0x80
 _PACKED_HEADER = Struct("<BI")
 # The flag of a packed column's width if it has offsets from its minimum, and not differences.
 _IS_UNORDERED = 0x80
+# The flag of a column of times. Its lowest byte is the remainder by `_TIME_RADIX`, which has few values, because the
+# declared delays are round numbers.
+_IS_TIME = 0x40
+_TIME_RADIX = 200
+# The flag of a column count if the planes are one Zstandard frame. Each is a block, so it gets its own Huffman code.
+_IS_COMPRESSED = 0x40
+_MIN_COMPRESSED_ROW_COUNT = 256
+_COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=10)
 
 
 def read_columns(rows: bytes | bytearray | memoryview, row_format: Struct) -> Table:
@@ -83,7 +92,7 @@ def pack_empty_table(column_count: int) -> bytes:
     return pack_columns(np.empty((column_count, 0), dtype=np.int64))
 
 
-def pack_columns(columns: Table, unordered_indices: Collection[int] = ()) -> bytes:
+def pack_columns(columns: Table, unordered_indices: Collection[int] = (), time_indices: Collection[int] = ()) -> bytes:
     """Encode `columns` so that they compress well: zigzag differences, with bytes of equal weight together.
 
     The columns at `unordered_indices`, whose neighboring values are unrelated, have offsets from their minimum instead.
@@ -98,15 +107,26 @@ def pack_columns(columns: Table, unordered_indices: Collection[int] = ()) -> byt
         differences = ordered[:, 1:] - ordered[:, :-1]
         values[~is_unordered, 1:] = (differences << 1) ^ (differences >> 63)
     maxima = values.view(np.uint64).max(axis=1, initial=0).tolist()
+    flags, is_compressed = np.uint8(_IS_UNORDERED) * is_unordered, row_count >= _MIN_COMPRESSED_ROW_COUNT
+    for index in (index for index in time_indices if is_compressed and 256 <= maxima[index] < 1 << 56):
+        values[index] += values[index] // _TIME_RADIX * (256 - _TIME_RADIX)
+        maxima[index] += maxima[index] // _TIME_RADIX * (256 - _TIME_RADIX)
+        flags[index] |= _IS_TIME
     widths = np.array([(value.bit_length() + 7) // 8 for value in maxima], np.uint8)
-    widths_and_flags = widths | np.uint8(_IS_UNORDERED) * is_unordered
     planes = _view_planes(values)[_mark_planes(widths)]
-    header = _PACKED_HEADER.pack(_HAS_BASES | column_count, row_count)
-    return b"".join((header, widths_and_flags.tobytes(), bases.tobytes(), planes.tobytes()))
+    header = _PACKED_HEADER.pack(_HAS_BASES | _IS_COMPRESSED * is_compressed | column_count, row_count)
+    content = _compress_planes(planes) if is_compressed else planes.tobytes()
+    return b"".join((header, (widths | flags).tobytes(), bases.tobytes(), content))
+
+
+def _compress_planes(planes: NDArray[np.uint8]) -> bytes:
+    stream = zstandard.ZstdCompressor(compression_params=_COMPRESSION).compressobj(planes.size)
+    blocks = [stream.compress(plane.tobytes()) + stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK) for plane in planes]
+    return b"".join([*blocks, stream.flush()])
 
 
 def unpack_columns(data: bytes) -> Table:
-    column_count = data[0] & ~_HAS_BASES
+    column_count = data[0] % _IS_COMPRESSED
     if data[0] & _HAS_BASES:
         row_count = _PACKED_HEADER.unpack_from(data)[1]
         widths = np.frombuffer(data, np.uint8, column_count, _PACKED_HEADER.size)
@@ -115,9 +135,12 @@ def unpack_columns(data: bytes) -> Table:
     else:
         widths, bases, offset = np.frombuffer(data, np.uint8, column_count, 1), np.zeros(1, "<i8"), 1 + column_count
         row_count = (len(data) - offset) // int(widths.sum())
-    is_ordered, is_stored = widths < _IS_UNORDERED, _mark_planes(widths % _IS_UNORDERED)
+    is_ordered, is_stored = widths < _IS_UNORDERED, _mark_planes(widths % _IS_TIME)
     values = np.zeros((column_count, row_count), "<i8")
-    _view_planes(values)[is_stored] = np.frombuffer(data, np.uint8, offset=offset).reshape(is_stored.sum(), row_count)
+    planes = zstandard.decompress(data[offset:]) if data[0] & _IS_COMPRESSED else memoryview(data)[offset:]
+    _view_planes(values)[is_stored] = np.frombuffer(planes, np.uint8).reshape(is_stored.sum(), row_count)
+    for index in np.flatnonzero(widths & _IS_TIME):
+        values[index] -= (values[index] >> 8) * (256 - _TIME_RADIX)
     zigzags = values[is_ordered]
     values[is_ordered] = ((zigzags.view(np.uint64) >> 1).view(np.int64) ^ -(zigzags & 1)).cumsum(axis=1)
     values += bases[:, None]

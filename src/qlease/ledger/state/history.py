@@ -250,7 +250,7 @@ class History:
             start=start,
             next_start=next_start,
             lifetime_us=self.testbed.lifetime_ns // 1000,
-            pairs=pack_columns(pairs, (2, 4, 7)),
+            pairs=pack_columns(pairs, (2, 4, 7), time_indices=(5, 6)),
         )
 
     def _limit_page_bytes(self, byte_count: int, row_size: int) -> int:

@@ -46,16 +46,21 @@ def pack_result_tables(tables: ResultTables) -> tuple[bytes, bytes, bytes]:
 
     The executed time in microseconds, its distance to the finish time, and its nanoseconds, which are an extra column,
     are ordered by first qubit. One qubit's operations mostly follow each other by a gate's duration.
+    The second qubit is ordered by gate, which separates the gates without one. The storage time's nanoseconds are
+    an extra column too.
     """
     results, remotes, hops, is_remote = tables
     executed_us, nanoseconds = np.divmod(tables.executed_times_ns, 1000)
     order, results = _order_by_qubit(results), np.vstack((results, nanoseconds))
     results[1], results[7], results[-1] = executed_us[order], (results[1] - executed_us)[order], nanoseconds[order]
-    remotes = remotes.copy()
+    results[4] = results[4, _order_by_gate(results)]
+    remotes = np.vstack((remotes, remotes[3] % 1000))
+    remotes[3] //= 1000
     remotes[4] ^= compute_by_products(remotes[0], hops[2])
     remotes[5] = remotes[6] - remotes[5]
     remotes[6] -= executed_us[is_remote]
-    return pack_columns(results, (2, 3, 4, 8)), pack_columns(remotes, range(7)), pack_columns(hops, range(len(hops)))
+    packed_results = pack_columns(results, (2, 3, 4, 8), time_indices=(1, 7))
+    return packed_results, pack_columns(remotes, range(8), time_indices=(3, 5)), pack_columns(hops, range(len(hops)))
 
 
 def unpack_result_tables(packed: tuple[bytes, bytes, bytes], qubit_processors: list[int], version: int) -> ResultTables:
@@ -65,6 +70,10 @@ def unpack_result_tables(packed: tuple[bytes, bytes, bytes], qubit_processors: l
     microseconds.
     """
     results, remotes, hops = map(unpack_columns, packed)
+    if version > 3:
+        results[4, _order_by_gate(results)] = results[4].copy()
+        remotes[3] = 1000 * remotes[3] + remotes[7]
+        remotes = remotes[:7]
     is_remote = mark_remote_results(results, qubit_processors)
     if version < 3:
         results = np.pad(results, ((0, 2), (0, 0)))
@@ -106,6 +115,11 @@ def unpack_remote_times(packed: bytes, tables: ResultTables, version: int) -> Ta
     if version > 3:
         times += tables.executed_times_ns[tables.is_remote]
     return times
+
+
+def _order_by_gate(results: Table) -> Table:
+    order: Table = results[2].astype(np.uint8).argsort(kind="stable")
+    return order
 
 
 def _order_by_qubit(results: Table) -> Table:
