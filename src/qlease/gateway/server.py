@@ -34,7 +34,7 @@ COMPILER_NICENESS = 1
 async def run_gateway(
     maps: MapFollower, client: AsyncRequestClient, options: GatewayOptions, list_urls: Callable[[], list[str]]
 ) -> None:
-    """Serve the HTTP API until cancelled. Reads are served while the compiler processes are still starting."""
+    """Serve the HTTP API until cancelled. The port opens after the compilers, so clients try another until then."""
     pool = ProcessPool(
         COMPILE_TARGET, options.compiler_process_count, options.limits.compiler_memory_bytes, COMPILER_NICENESS
     )
@@ -43,8 +43,8 @@ async def run_gateway(
     maps.subscribe(lambda cluster_map: gateway.apply_map(cluster_map, tuple(list_urls())))
     client.serve_requests(AggregatedRead, gateway.answer_read)
     try:
+        await gateway.start_compilers()
         async with serve_http(gateway) as port:
-            await gateway.start_compilers()
             logger.info("serving on %s port %d", options.host, port)
             await asyncio.Event().wait()
     finally:
