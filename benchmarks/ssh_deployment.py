@@ -19,6 +19,7 @@ import time
 import zipfile
 from pathlib import Path
 
+import psutil
 from online_changes import Session
 
 from qlease.cluster.launcher import open_cluster
@@ -87,7 +88,8 @@ class SshDeployment(Session):
         for host in self.machines:
             run_program("ip", "link", "delete", host)
         while self.machines:
-            (machine := self.machines.popitem()[1]).kill()
+            for process in psutil.Process((machine := self.machines.popitem()[1]).pid).children():
+                process.kill()
             machine.wait()
         run_program("ip", "neighbour", "flush", "all")
 
