@@ -9,9 +9,8 @@ from msgspec.structs import replace
 from qlease.cluster.backup.backups import create_backup, restore_backup
 from qlease.cluster.checked_records import update_replica_superblock
 from qlease.cluster.config import read_config, store_cached_map, write_config
-from qlease.cluster.deployment.hosts import _vacate_host
 from qlease.cluster.deployment.inventory import Host
-from qlease.cluster.deployment.placement import allocate_address, place_new_nodes
+from qlease.cluster.deployment.placement import allocate_address, place_new_nodes, vacate_host
 from qlease.cluster.deployment.planner import plan_deployment
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.handle import StorageOutageError
@@ -95,14 +94,14 @@ def test_removed_host_is_fenced_and_its_spare_is_renumbered(plan):
     for name, spare_host in (("spare-0", host), ("spare-1", "added")):
         addresses[name] = allocate_address(addresses, name, spare_host)
     current = replace(plan.cluster_map, layout=replace(plan.layout, spare_count=2), addresses=addresses)
-    desired = _vacate_host(current, host)
+    desired = vacate_host(current, host)
     assert host not in desired.list_hosts() and desired.layout.list_spares() == ["spare-0"]
     assert {(desired.addresses[name].host, desired.addresses[name].epoch) for name in ("spare-0", "worker-0")} == {
         ("added", 1)
     }
-    assert _vacate_host(desired, host) == desired
+    assert vacate_host(desired, host) == desired
     with pytest.raises(ConflictError, match="add-host NAME --coordinator 1"):
-        _vacate_host(current, plan.addresses["relay-0-c1"].host)
+        vacate_host(current, plan.addresses["relay-0-c1"].host)
 
 
 def test_cache_keeps_the_latest_map_and_the_cluster_file_its_first_layout(plan, tmp_path):
