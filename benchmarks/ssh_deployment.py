@@ -1,7 +1,7 @@
 """Runs the playbooks over SSH, with TLS, against hosts that are Linux namespaces. Needs root, sshd, sudo and iproute2.
 
-Each host has its own network, processes, /etc, /opt and /var, and `systemctl.py` in place of systemd. The script runs in
-a network namespace of its own too, so the hosts install from a directory of wheels:
+Each host has its own network, processes, /etc, /opt and /var, and `systemctl.py` in place of systemd. The script runs
+in a network namespace of its own too, so the hosts install from a directory of wheels:
 
     pip wheel . -w WHEELS && python benchmarks/ssh_deployment.py WHEELS NEW_DIRECTORY
 

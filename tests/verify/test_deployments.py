@@ -4,12 +4,14 @@ import os
 import shutil
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 from random import Random
 
 import pytest
 
-from qlease.model.time_units import SECOND
+from qlease.cluster.deployment.placement import vacate_host
+from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 from qlease.verify.simulation.deployment import SimulatedDeployment
 from qlease.verify.simulation.faults import FaultInjector
 from qlease.verify.simulation.scenario import FIRST_DEPLOYMENT_SEED, run_seed
@@ -58,3 +60,16 @@ def test_host_that_dies_before_its_added_shard_starts_is_replaced_and_the_change
     cluster.lose_host("host-2")
     assert cluster.simulator.wait_until(lambda: not deployment.pending_count, TIMEOUT_NS)
     assert list_replica_hosts(cluster) == {"host-0", "host-1", "added-0"} and cluster.layout.shard_count == 2
+
+
+def test_outgoing_leader_hands_over_only_to_a_restarted_replica_that_votes_again():
+    cluster, deployment = create_deployment()
+    cluster.client.run_task(deployment.add_host(2), TIMEOUT_NS)
+    deployment.start_task(deployment.apply_edit("remove-host", partial(vacate_host, host="host-2")))
+    assert cluster.simulator.wait_until(lambda: cluster.layout.removed_replicas, TIMEOUT_NS, MICROSECOND)
+    for name in ("ledger-0-c0", "ledger-0-c1"):
+        cluster.crash_node(name)
+        cluster.disk_delays_ns[name] = 5 * MILLISECOND
+        cluster.simulator.schedule(cluster.time_ns + SECOND, cluster.start_node, name)
+    assert cluster.simulator.wait_until(lambda: not deployment.pending_count, TIMEOUT_NS)
+    assert cluster.simulator.get_node("ledger-0-c0").replica.term < 6

@@ -126,6 +126,9 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
             _schedule_changes(cluster, injector, operator, random, submissions_ns),
         )
     end_ns, lasting_fault = _schedule_faults(cluster, injector, random, submissions_ns, kinds), None
+    if isinstance(operator, SimulatedDeployment):
+        # The operator has begun everything by then.
+        end_ns = max(end_ns, FAULT_PERIOD_NS)
     if has_lasting_fault:
         start_ns = random.choice(submissions_ns) + random.randrange(PROGRAM_DURATION_NS)
         end_ns, lasting_fault = max(end_ns, start_ns), LastingFault(cluster, injector, random, start_ns)
