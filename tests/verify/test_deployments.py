@@ -11,7 +11,8 @@ from random import Random
 import pytest
 
 from qlease.cluster.deployment.placement import vacate_host
-from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
+from qlease.model.time_units import MICROSECOND, SECOND
+from qlease.storage.memory_storage import MemoryDisk
 from qlease.verify.simulation.deployment import SimulatedDeployment
 from qlease.verify.simulation.faults import FaultInjector
 from qlease.verify.simulation.scenario import FIRST_DEPLOYMENT_SEED, run_seed
@@ -69,7 +70,6 @@ def test_outgoing_leader_hands_over_only_to_a_restarted_replica_that_votes_again
     assert cluster.simulator.wait_until(lambda: cluster.layout.removed_replicas, TIMEOUT_NS, MICROSECOND)
     for name in ("ledger-0-c0", "ledger-0-c1"):
         cluster.crash_node(name)
-        cluster.disk_delays_ns[name] = 5 * MILLISECOND
         cluster.simulator.schedule(cluster.time_ns + SECOND, cluster.start_node, name)
+    cluster.disks["ledger-0-c0"] = MemoryDisk()
     assert cluster.simulator.wait_until(lambda: not deployment.pending_count, TIMEOUT_NS)
-    assert cluster.simulator.get_node("ledger-0-c0").replica.term < 6

@@ -294,7 +294,8 @@ class Leader:
         member = self._member
         is_reachable = now_ns - successor.contact_ns < 2 * member.heartbeat_interval_ns
         is_reachable &= successor.free_disk_bytes is not None
-        is_reachable &= successor.peer in member.voters
+        # After a unanimous election, a follower counts before it knows that it may vote, and would ignore the handover.
+        is_reachable &= successor.peer in member.voters and successor.applied_index >= successor.recovery_index
         if not (successor.is_counted and is_reachable and self._is_caught_up(successor)) or self.proposals.split_offset:
             return False
         self._successor, self._handover_deadline_ns = successor, now_ns + member.election_timeout_ns // 2
