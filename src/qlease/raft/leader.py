@@ -244,7 +244,10 @@ class Leader:
         if self._is_changing_members():
             # Callers know only the target, so it leads as soon as it can.
             target = member.membership.list_target()
-            if member.name not in target and any(self.request_handover(now_ns, peer) for peer in target):
+            # After a unanimous election, a follower counts before it knows that it may vote. It ignores a handover.
+            peers = (item for item in self._progress.values() if item.applied_index >= item.recovery_index)
+            successors = {item.peer for item in peers if member.name not in target}
+            if any(self.request_handover(now_ns, peer) for peer in target if peer in successors):
                 return
             followers = self._list_storing_followers(now_ns)
             caught_up = [peer for peer in followers if self._has_recent_log(self._progress[peer])]
@@ -294,8 +297,7 @@ class Leader:
         member = self._member
         is_reachable = now_ns - successor.contact_ns < 2 * member.heartbeat_interval_ns
         is_reachable &= successor.free_disk_bytes is not None
-        # After a unanimous election, a follower counts before it knows that it may vote, and would ignore the handover.
-        is_reachable &= successor.peer in member.voters and successor.applied_index >= successor.recovery_index
+        is_reachable &= successor.peer in member.voters
         if not (successor.is_counted and is_reachable and self._is_caught_up(successor)) or self.proposals.split_offset:
             return False
         self._successor, self._handover_deadline_ns = successor, now_ns + member.election_timeout_ns // 2
