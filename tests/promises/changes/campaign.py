@@ -29,7 +29,7 @@ from qlease.cluster.launcher import open_cluster
 from qlease.model.errors import QleaseError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.model.testbed_file import write_testbed
-from tests.promises.changes.hosts import LoopbackDeployment
+from tests.promises.changes.hosts import LoopbackDeployment, pause_object_store
 from tests.promises.changes.storage_load import StorageRecorder, check_storage_record
 from tests.promises.checker import Violation, check_record, read_record
 from tests.promises.recorder import Recorder
@@ -40,7 +40,7 @@ MAX_SHARD_COUNT = 4
 CHANGES = ("coordinators", "shards", "workers", "services", "settings", "testbed", "upgrade", "abort")
 CHANGES += ("remove_host", "remove_worker_host", "repair", "lost_host")
 HOST_FAULTS = ("kill", "reboot", "pause", "partition", "one-way partition", "empty disk", "old disk")
-FAULTS = (*HOST_FAULTS, "kill leader", "cluster kill", "power failure")
+FAULTS = (*HOST_FAULTS, "kill leader", "cluster kill", "power failure", "store pause")
 
 
 class LivenessError(Exception):
@@ -53,6 +53,7 @@ class Campaign:
         self.deployment = LoopbackDeployment(options.directory.absolute(), options.subnet)
         self.testbed = replace(BUILT_IN_TESTBEDS["small"], time_scale=options.time_scale)
         self.outages, self.counts, self.recorders, self.dead_hosts = [], collections.Counter(), [], set()
+        self.update_times, self.coordinator_hosts = {}, []
 
     def log(self, text):
         print(f"{time.time():.2f} {text}", flush=True)
@@ -182,6 +183,7 @@ class Campaign:
             with self.connect() as client:
                 version = client.update_testbed(testbed).version
                 self.log(f"  testbed version {version}: {fields}")
+                self.update_times[version] = time.time()
                 return client.get_testbed_version(version).testbed.initial_fidelity != testbed.initial_fidelity
 
         return lambda: self.wait_until(update_testbed)
@@ -267,7 +269,7 @@ class Campaign:
         leader, leader_host = self.find_leader()
         host = leader_host if self.random.random() < 0.5 else self.random.choice(live_hosts)
         hosts, started_at = live_hosts if fault in ("cluster kill", "power failure") else [host], time.time()
-        has_lost_host = not self.dead_hosts.isdisjoint(self.repaired_hosts)
+        has_lost_host = not self.dead_hosts.isdisjoint(self.coordinator_hosts)
         if host not in live_hosts or (has_lost_host and fault in ("reboot", "empty disk", "old disk", "power failure")):
             return
         self.log(f"  fault: {fault} of {leader if fault == 'kill leader' else hosts} for {duration_s:.1f} s")
@@ -276,6 +278,9 @@ class Campaign:
             if process := open_cluster(deployment.root / leader_host).get_processes().get(leader):
                 for item in deployment.list_processes([leader_host]):
                     item.kill() if item.pid == process.pid else None
+        elif fault == "store pause":
+            with pause_object_store():
+                time.sleep(2 * duration_s)
         elif fault == "pause":
             deployment.signal_hosts(hosts, signal.SIGSTOP)
             time.sleep(duration_s)
@@ -312,7 +317,7 @@ class Campaign:
         for host in deployment.supervisors:
             if random.random() < 0.3 or not (deployment.root / f"old-disk-{host}-copy").exists():
                 deployment.copy_disk(host)
-        self.repaired_hosts = self.list_coordinator_hosts()
+        self.coordinator_hosts = self.list_coordinator_hosts()
         run_change = getattr(self, f"prepare_{change}")()
         version, result = deployment.open_plan().config.cluster_map.version, executor.submit(run_change)
         while change not in ("repair", "upgrade") and not result.done():
@@ -368,7 +373,8 @@ class Campaign:
             finally:
                 deployment.kill_hosts(list(deployment.supervisors))
                 deployment.remove_voter_records()
-        report = check_record(read_record(deployment.root / "programs.gz"), self.outages)
+        report = check_record(events := read_record(deployment.root / "programs.gz"), self.outages)
+        violations += check_testbed_versions(events, self.update_times)
         storage_events = read_record(deployment.root / "storage.gz")
         self.counts.update(report.counts)
         self.counts.update(f"storage {event['kind']} {event['status']}" for event in storage_events[1:])
@@ -377,6 +383,17 @@ class Campaign:
         status, output = deployment.run_command("audit", "--data-dir", deployment.plan_directory, *outages)
         violations += [Violation("audit", "audit", "plan", output)] * bool(status)
         return [*violations, *report.violations, *check_storage_record(storage_events)]
+
+
+def check_testbed_versions(events, update_times):
+    """A program that is first sent after an update has returned has that version, or a later one."""
+    first_times = {}
+    for event in sorted((event for event in events if event["kind"] == "submit"), key=lambda event: event["start"]):
+        sent_at = first_times.setdefault(event["job"], event["start"])
+        min_version = max((version for version, time in update_times.items() if time < sent_at), default=1)
+        if event["status"] == 201 and event["body"]["testbed_version"] < min_version:
+            text = f"{event['gateway']} used a version before {min_version} at {event['start']:.3f}"
+            yield Violation("testbed", "check_testbed_versions", event["job"], text)
 
 
 def main():

@@ -1,4 +1,4 @@
-"""A deployment on loopback addresses, with faults of whole hosts. Signals go only to descendants of this process."""
+"""A deployment on loopback addresses, with faults of whole hosts. Signals go only to the campaign's own processes."""
 
 import contextlib
 import json
@@ -19,6 +19,17 @@ from tests.archive.harness import write_credentials
 from tests.cluster.harness import QLEASE_COMMAND, is_alive
 
 NEXT_RELEASE_PATH = Path(__file__).parents[3] / "benchmarks" / "next_release.py"
+
+
+@contextlib.contextmanager
+def pause_object_store():
+    """Stop the server that `.ci/with_s3_server.py` has started for this process."""
+    siblings = psutil.Process().parent().children() if "QLEASE_TEST_S3" in os.environ else []
+    with contextlib.ExitStack() as stack:
+        for server in (process for process in siblings if process.name() == "weed"):
+            server.suspend()
+            stack.callback(server.resume)
+        yield
 
 
 class LoopbackDeployment:
