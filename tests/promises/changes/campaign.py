@@ -31,7 +31,7 @@ from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.model.testbed_file import write_testbed
 from tests.promises.changes.hosts import LoopbackDeployment, pause_object_store
 from tests.promises.changes.storage_load import StorageRecorder, check_storage_record
-from tests.promises.checker import Violation, check_record, read_record
+from tests.promises.checker import Violation, check_record, find_stalls, read_record
 from tests.promises.recorder import Recorder
 
 RECOVERY_TIMEOUT_S = 120
@@ -39,7 +39,8 @@ REPAIR_AFTER_S = 15
 MAX_SHARD_COUNT = 4
 CHANGES = ("coordinators", "shards", "workers", "services", "settings", "testbed", "upgrade", "abort")
 CHANGES += ("remove_host", "remove_worker_host", "repair", "lost_host")
-HOST_FAULTS = ("kill", "reboot", "pause", "partition", "one-way partition", "empty disk", "old disk")
+HOST_FAULTS = ("kill", "reboot", "pause", "partition", "one-way partition", "partial partition", "stutter")
+HOST_FAULTS += ("empty disk", "old disk")
 FAULTS = (*HOST_FAULTS, "kill leader", "cluster kill", "power failure", "store pause")
 
 
@@ -285,9 +286,15 @@ class Campaign:
             deployment.signal_hosts(hosts, signal.SIGSTOP)
             time.sleep(duration_s)
             deployment.signal_hosts(hosts, signal.SIGCONT)
+        elif fault == "stutter":
+            while time.time() < started_at + 2 * duration_s:
+                for signal_number, max_delay_s in ((signal.SIGSTOP, 0.5), (signal.SIGCONT, 0.05)):
+                    deployment.signal_hosts(hosts, signal_number)
+                    time.sleep(max_delay_s * self.random.random())
         elif fault.endswith("partition"):
-            directions = [[(host, other) for other in live_hosts], [(other, host) for other in live_hosts]]
-            pairs = itertools.chain(*self.random.sample(directions, 2 if fault == "partition" else 1))
+            peers = self.random.sample(live_hosts, len(live_hosts) // (2 if fault == "partial partition" else 1))
+            directions = [[(host, other) for other in peers], [(other, host) for other in peers]]
+            pairs = itertools.chain(*self.random.sample(directions, 1 if fault == "one-way partition" else 2))
             deployment.block_messages([pair for pair in pairs if pair != (host, host)])
             time.sleep(duration_s)
             deployment.block_messages([])
@@ -374,6 +381,7 @@ class Campaign:
                 deployment.kill_hosts(list(deployment.supervisors))
                 deployment.remove_voter_records()
         report = check_record(events := read_record(deployment.root / "programs.gz"), self.outages)
+        self.log(f"stalls: {[stall for stall in find_stalls(events) if stall[1] > 2 * self.options.time_scale]}")
         violations += check_testbed_versions(events, self.update_times)
         storage_events = read_record(deployment.root / "storage.gz")
         self.counts.update(report.counts)
