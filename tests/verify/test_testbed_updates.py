@@ -97,6 +97,18 @@ def test_program_leaves_a_processor_that_an_update_makes_unusable_for_it(fields)
     assert_no_violation(auditor.audit_after_recovery())
 
 
+@pytest.mark.parametrize("options", [{"purification_rounds": 1}, {"min_pair_fidelity": 0.985}], ids=str)
+def test_purifying_program_leaves_a_processor_that_an_update_leaves_with_too_few_slots(options):
+    cluster = create_cluster(RING)
+    program = generate_mirror_program(Random(0), (0, 2), 40, pinned=True, executions=10)
+    job = cluster.submit(replace(program.submission, **options))
+    wait_for_results(cluster, job, TIMEOUT_NS)
+    processor = list_remote_results(cluster, job)[0].route[1]
+    update_testbed(cluster, replace(RING, processor_overrides=(ProcessorOverride(processor, communication_qubits=2),)))
+    assert cluster.run_until_done(10 * SECOND)
+    assert processor not in (result := list_remote_results(cluster, job)[-1]).route and len(result.pairs) > 2
+
+
 def test_noisy_program_is_sampled_after_it_has_moved_to_an_added_processor():
     first = TestbedSpec(processor_count=2, links=((0, 1),), readout_error=0.001, t1_ms=10_000)
     cluster = create_cluster(first)

@@ -125,6 +125,15 @@ def measure_placement(network: Network, demand: Demand, placement: Placement) ->
     return Plan(placement, builder.build_footprint())
 
 
+def has_usable_routes(network: Network, demand: Demand, placement: Placement) -> bool:
+    """Return whether the routes and rounds of `placement` suit `network`, which may have a later testbed."""
+    swapping = network.model.choose_swapping(demand.options, demand.pair_noise)
+    return placement.purification_rounds == _choose_rounds(network, demand, placement.routes) and all(
+        all(network.can_swap[index] for index in route[1:-1]) and network.model.get_profile(route, swapping).is_usable
+        for route in itertools.chain(*placement.routes)
+    )
+
+
 def _search_placements(policy: PlacementPolicy, request: PlacementRequest) -> Steps[Plan]:
     """Apply `policy` until its choice has usable routes. Each refusal corrects the policy's estimate of that."""
     messages = []
@@ -170,9 +179,15 @@ def _build_plan(policy: PlacementPolicy, request: PlacementRequest) -> Steps[Pla
         if hop_count > _HOPS_PER_STEP:
             hop_count = 0
             yield
-    get_profile, purified = request.network.model.get_profile, routes if demand.options.may_purify else ()
-    rounds = tuple(tuple(get_profile(route, request.swapping).round_count for route in edge) for edge in purified)
+    rounds = _choose_rounds(request.network, demand, routes)
     return Plan(Placement(processors, tuple(routes), rounds), builder.build_footprint())
+
+
+def _choose_rounds(network: Network, demand: Demand, routes: Sequence[Sequence[Route]]) -> tuple[tuple[int, ...], ...]:
+    if not demand.options.may_purify:
+        return ()
+    swapping = network.model.choose_swapping(demand.options, demand.pair_noise)
+    return tuple(tuple(network.model.get_profile(route, swapping).round_count for route in edge) for edge in routes)
 
 
 def _choose_processors(policy: PlacementPolicy, request: PlacementRequest) -> tuple[int, ...]:

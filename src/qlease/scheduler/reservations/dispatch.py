@@ -16,7 +16,7 @@ from qlease.scheduler.admission.quota_gate import QuotaGate
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.network import IntArray, Network
 from qlease.scheduler.placement.confinement import describe_qubit_shortage
-from qlease.scheduler.placement.planner import Plan, Steps, is_costly_to_plan, plan_program
+from qlease.scheduler.placement.planner import Plan, Steps, has_usable_routes, is_costly_to_plan, plan_program
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.backfill import ReservationTable
 from qlease.scheduler.reservations.capacity import Capacity, check_data_qubits
@@ -135,17 +135,9 @@ class Dispatcher:
         network = self.network
         for program in reversed(self.table.list_running()):
             assert program.plan is not None
-            processors, swapping = (
-                program.plan.footprint.processors,
-                network.model.choose_swapping(program.demand.options),
-            )
+            processors = program.plan.footprint.processors
             has_qubits = (self.table.running_load.data_qubits[processors] <= network.data_qubits[processors]).all()
-            if not has_qubits or not all(
-                all(network.can_swap[index] for index in route[1:-1])
-                and network.model.get_profile(route, swapping).is_usable
-                for routes in program.plan.placement.routes
-                for route in routes
-            ):
+            if not (has_qubits and has_usable_routes(network, program.demand, program.plan.placement)):
                 self._suspend_program(program, None, now_s)
 
     def shed_programs(self, now_s: float) -> None:
