@@ -15,6 +15,8 @@ from typing import Final
 import msgspec
 import zstandard
 
+from qlease.protocol.compression import compress_bytes, decompress_frame
+
 PIECE_BYTES: Final = 256 << 10
 # The cost of pieces is their expanded size plus a multiple of their compressed size, which is what replicas send,
 # checksum and write. A million units take a replica about 1 ms.
@@ -27,6 +29,8 @@ _MAPPED_SECTION_BYTES: Final = 4 << 20
 # No Zstandard frame begins with this byte.
 _SHUFFLED_MARKER: Final = b"\x04"
 _MIN_SHUFFLED_BYTES: Final = 8 << 10
+# Shuffled pieces are not stored, and every replica expands some of them.
+_SHUFFLED_LEVEL: Final = -1
 
 
 class Blob(msgspec.Struct, frozen=True, array_like=True):
@@ -116,11 +120,11 @@ def compute_piece_cost(piece: memoryview) -> int:
 
 def expand_piece(piece: memoryview) -> bytes:
     if piece[0] != _SHUFFLED_MARKER[0]:
-        return zstandard.decompress(piece)
+        return decompress_frame(piece)
     # Every node imports this module, and NumPy takes 14 MB in each.
     import numpy as np
 
-    planes, start = np.frombuffer(zstandard.decompress(piece[1:]), np.uint8), 0
+    planes, start = np.frombuffer(decompress_frame(piece[1:]), np.uint8), 0
     content = np.empty_like(planes)
     for index in range(4):
         plane = content[index::4]
@@ -141,9 +145,9 @@ def take_batch(pieces: Iterable[memoryview], max_cost: int = BATCH_COST) -> list
 
 def pack_blob(*sections: bytes | bytearray) -> PackedBlob:
     """Compress `sections`. This takes time in proportion to their size, so it belongs in a pool process."""
-    compressor, digest = zstandard.ZstdCompressor(level=1, write_checksum=True), hashlib.sha256()
+    digest = hashlib.sha256()
     pieces = [
-        _pack_piece(compressor, memoryview(section)[offset : offset + PIECE_BYTES], may_shuffle=index > 0)
+        _pack_piece(memoryview(section)[offset : offset + PIECE_BYTES], may_shuffle=index > 0)
         for index, section in enumerate(sections)
         for offset in range(0, len(section), PIECE_BYTES)
     ]
@@ -152,11 +156,11 @@ def pack_blob(*sections: bytes | bytearray) -> PackedBlob:
     return PackedBlob(Blob(digest.digest()[:16], tuple(map(len, sections))), pieces)
 
 
-def _pack_piece(compressor: zstandard.ZstdCompressor, content: memoryview, may_shuffle: bool) -> memoryview:
+def _pack_piece(content: memoryview, may_shuffle: bool) -> memoryview:
     if not may_shuffle or len(content) < _MIN_SHUFFLED_BYTES:
-        return memoryview(compressor.compress(content))
+        return memoryview(compress_bytes(content, has_checksum=True))
     import numpy as np
 
     values = np.frombuffer(content, np.uint8)
     planes = np.concatenate([values[index::4] for index in range(4)])
-    return memoryview(_SHUFFLED_MARKER + compressor.compress(planes.data))
+    return memoryview(_SHUFFLED_MARKER + compress_bytes(planes.data, _SHUFFLED_LEVEL, has_checksum=True))

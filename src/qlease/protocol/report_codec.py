@@ -4,7 +4,6 @@ The rows of one attempt over H hops have the *positions* 0 to 2H along its route
 turn, then the other end. An abort has position -1.
 """
 
-import threading
 from array import array
 from struct import Struct
 from typing import Final, NamedTuple
@@ -12,6 +11,7 @@ from typing import Final, NamedTuple
 import msgspec
 import zstandard
 
+from qlease.protocol.compression import compress_bytes, decompress_frame
 from qlease.protocol.node import Kind
 from qlease.protocol.reports import NUMBER_BITS, HeraldReport, ReadyReport, Report, WitnessReport
 
@@ -95,15 +95,7 @@ class PackedReport(msgspec.Struct, array_like=True, gc=False):
     swap_time_rows: bytes = b""
 
 
-class _Codecs(threading.local):
-    """Zstandard's contexts are costly to create, and not thread-safe."""
-
-    def __init__(self) -> None:
-        self.compressor, self.decompressor = zstandard.ZstdCompressor(level=1), zstandard.ZstdDecompressor()
-
-
 _HEADER: Final = Struct("<B5q")
-_codecs = _Codecs()
 _encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(PackedReport)
 
@@ -128,7 +120,7 @@ def encode_packed_report(report: PackedReport) -> bytes:
     fields = (report.worker, report.incarnation, report.sequence, report.acknowledged_sequence, report.offset_us)
     # The last four fields are omitted if they are empty.
     body = report if report.declared_rows or report.unused_herald_numbers else msgspec.structs.astuple(report)[:-4]
-    return _HEADER.pack(Kind.REPORT, *fields) + _codecs.compressor.compress(_encoder.encode(body))
+    return _HEADER.pack(Kind.REPORT, *fields) + compress_bytes(_encoder.encode(body))
 
 
 def read_report_header(payload: bytes) -> ReportHeader:
@@ -146,7 +138,7 @@ def estimate_report_bytes(operation_count: int, remote_count: int) -> int:
 
 
 def decode_report(payload: bytes) -> PackedReport:
-    return _decoder.decode(_codecs.decompressor.decompress(payload[_HEADER.size :]))
+    return _decoder.decode(decompress_frame(memoryview(payload)[_HEADER.size :]))
 
 
 def pack_report(report: Report, max_lag_us: int = 0) -> PackedReport:

@@ -11,8 +11,6 @@ from operator import attrgetter
 from typing import Any, Final, NamedTuple
 
 import msgspec
-import numpy as np
-import zstandard
 from msgspec.structs import replace
 
 from qlease.ledger.state.commit_table import COMMIT_ROW, CommitTable, get_commit_rows
@@ -29,6 +27,8 @@ from qlease.ledger.tables import (
     SWAP_TIMES_ROW,
 )
 from qlease.model.program import Placement
+from qlease.protocol.compression import compress_bytes, decompress_frame
+from qlease.protocol.row_blocks import RowBlock, pack_row_block, unpack_row_block
 
 _COMPRESSION_LEVEL: Final = -1
 # The large tables of a `HistoryRecord`, with the sizes of their rows. All but the last belong to the results.
@@ -46,15 +46,6 @@ _EMPTY_TABLES: Final[dict[str, Any]] = dict.fromkeys(_HISTORY_ROW_SIZES, b"")
 _get_tables: Final[Callable[[HistoryRecord], tuple[bytearray, ...]]] = attrgetter(*_HISTORY_ROW_SIZES)
 # Of the commits, and then of the history.
 _ROW_SIZES: Final = (COMMIT_ROW.itemsize, *_HISTORY_ROW_SIZES.values())
-
-
-class _Block(msgspec.Struct, array_like=True, gc=False):
-    """`row_count` rows. They equal `first_row`, except in the bytes at `indices`, which `planes` has for every row."""
-
-    row_count: int = 0
-    first_row: bytes = b""
-    indices: list[int] = []
-    planes: memoryview = memoryview(b"")
 
 
 class _ProgramDelta(msgspec.Struct, array_like=True, gc=False):
@@ -83,7 +74,7 @@ class _Changes(msgspec.Struct, array_like=True):
 
 class _Delta(msgspec.Struct, array_like=True):
     compressed_changes: memoryview
-    blocks: list[_Block]
+    blocks: list[RowBlock]
 
 
 class _Mark(NamedTuple):
@@ -119,7 +110,6 @@ _shard_decoder = msgspec.msgpack.Decoder(ShardRecord)
 class DeltaWriter:
     def __init__(self, programs: dict[str, Program]) -> None:
         self._marks = {program_id: _mark_program(program) for program_id, program in programs.items()}
-        self._compressor = zstandard.ZstdCompressor(_COMPRESSION_LEVEL)
 
     def create_delta(self, record: ShardRecord, programs: dict[str, Program], cached_keys: list[str]) -> bytes:
         old_marks, new_rows = self._marks, [bytearray() for _ in _ROW_SIZES]
@@ -130,8 +120,8 @@ class DeltaWriter:
             if mark != (old_mark := old_marks.get(program_id, _NO_MARK))
         ]
         changes = _Changes(_encoder.encode(replace(record, programs={})), list(programs), program_deltas, cached_keys)
-        compressed_changes = memoryview(self._compressor.compress(_encoder.encode(changes)))
-        return _encoder.encode(_Delta(compressed_changes, list(map(_pack_block, new_rows, _ROW_SIZES))))
+        compressed_changes = memoryview(compress_bytes(_encoder.encode(changes), _COMPRESSION_LEVEL))
+        return _encoder.encode(_Delta(compressed_changes, list(map(pack_row_block, new_rows, _ROW_SIZES))))
 
 
 class StateMirror:
@@ -139,7 +129,6 @@ class StateMirror:
 
     def __init__(self, record: ShardRecord) -> None:
         self._record = b""
-        self._decompressor = zstandard.ZstdDecompressor()
         self._programs = {
             program_id: _MirroredProgram(
                 item,
@@ -154,8 +143,8 @@ class StateMirror:
     def adopt_delta(self, data: bytes) -> list[str]:
         """Return the keys of the program blobs that the leader has in memory."""
         delta = _delta_decoder.decode(data)
-        changes = _changes_decoder.decode(self._decompressor.decompress(delta.compressed_changes))
-        blocks, starts = list(map(_unpack_block, delta.blocks)), [0] * len(delta.blocks)
+        changes = _changes_decoder.decode(decompress_frame(delta.compressed_changes))
+        blocks, starts = [memoryview(unpack_row_block(block)) for block in delta.blocks], [0] * len(delta.blocks)
         for change in changes.programs:
             if (program := self._programs.get(change.program_id)) is None:
                 commits = CommitTable(ProgressRecord(), change.total_count) if change.total_count else None
@@ -245,20 +234,3 @@ def _build_program_delta(program: Program, old: _Mark, new: _Mark, new_rows: lis
         None if old.run == new.run else record.initial_commits,
         None if old.placement is new.placement else _encoder.encode(new.placement),
     )
-
-
-def _pack_block(rows: bytearray, row_size: int) -> _Block:
-    """About a quarter of the bytes vary. Leaving out the others costs each replica far less than a compressor would."""
-    if not rows:
-        return _Block()
-    planes = np.frombuffer(rows, np.uint8).reshape(-1, row_size).T.copy()
-    (indices,) = (planes.min(axis=1) != planes.max(axis=1)).nonzero()
-    return _Block(planes.shape[1], bytes(rows[:row_size]), indices.tolist(), planes[indices].ravel().data)
-
-
-def _unpack_block(block: _Block) -> memoryview:
-    rows = bytearray(block.first_row) * block.row_count
-    if block.indices:
-        planes = np.frombuffer(rows, np.uint8).reshape(block.row_count, -1).T
-        planes[block.indices] = np.frombuffer(block.planes, np.uint8).reshape(-1, block.row_count)
-    return memoryview(rows)

@@ -8,8 +8,8 @@ from collections.abc import Iterable
 from typing import Final, NamedTuple
 
 import msgspec
-import zstandard
 
+from qlease.protocol.compression import compress_bytes, decompress_frame
 from qlease.storage.records.digest_tree import Node, Scope, list_nodes
 
 KEY_SCOPE: Final = Scope(0, (0, 49, 56))
@@ -17,7 +17,6 @@ VERSION_SCOPE: Final = Scope(1, (0, 8, 16, 24, 32))
 # An order is a time in microseconds.
 _ORDER_SHIFTS: Final = (0, 20, 28, 36, 44)
 _CATEGORY_PATTERN: Final = re.compile(r"[^/:]*[/:]")
-_COMPRESSION_LEVEL: Final = 1
 _ROW_OVERHEAD_BYTES: Final = 100
 # A state machine's own tombstones have this prefix and a short value. They are packed like those of the store.
 MARKER_PREFIX: Final = "deleted/"
@@ -92,7 +91,7 @@ class Row(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.checksum == self.compute_checksum()
 
     def decompress_value(self) -> bytes | None:
-        return None if self.compressed_value is None else zstandard.decompress(self.compressed_value)
+        return None if self.compressed_value is None else decompress_frame(self.compressed_value)
 
     def estimate_size(self) -> int:
         return _ROW_OVERHEAD_BYTES + len(self.key) + len(self.compressed_value or b"")
@@ -125,7 +124,7 @@ def find_horizon(rows: Iterable[Row], horizon: int) -> int:
 
 
 def build_row(key: str, owner: str, order: int, version: int, value: bytes | None) -> Row:
-    compressed_value = None if value is None else zstandard.compress(value, _COMPRESSION_LEVEL)
+    compressed_value = None if value is None else compress_bytes(value)
     return seal_row(key, owner, order, version, compressed_value)
 
 
