@@ -13,6 +13,7 @@ from qlease.devices.timeline import Timeline
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.row_blocks import RowBlock
 
 
 class Endpoint:
@@ -68,7 +69,9 @@ def test_messages_arrive_once_in_order_and_never_look_younger(seed):
         exchange_frames(sender, receiver, step * MILLISECOND, random if step < 3000 else None)
         if step < 3000 and step % 7 == 0:
             births_ns.append((step + random.choice((0, 40))) * MILLISECOND)
-            sender.channel.outbox.append(SchedulePart(len(births_ns), sender.convert_time(births_ns[-1]), b"", b""))
+            sender.channel.outbox.append(
+                SchedulePart(len(births_ns), sender.convert_time(births_ns[-1]), RowBlock(), RowBlock())
+            )
         if sender.channel.outbox:
             sender.channel.flush()
     assert [part.time_ns for part in receiver.delivered] == list(range(1, len(births_ns) + 1))
@@ -81,7 +84,7 @@ def test_a_delayed_frame_of_a_dead_process_does_not_displace_its_successor():
     survivor, old, new = Endpoint(1, 0), Endpoint(2, SECOND), Endpoint(3, 9 * SECOND)
     for step in range(10):
         exchange_frames(survivor, old, step * MILLISECOND)
-    old.channel.outbox.append(SchedulePart(7, 0, b"", b""))
+    old.channel.outbox.append(SchedulePart(7, 0, RowBlock(), RowBlock()))
     old.channel.flush()
     for step in range(10, 300):
         exchange_frames(survivor, new, step * MILLISECOND)

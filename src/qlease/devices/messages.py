@@ -2,6 +2,8 @@
 
 import msgspec
 
+from qlease.protocol.row_blocks import RowBlock
+
 
 class RunReady(msgspec.Struct, array_like=True, gc=False, tag=0):
     """To a worker's parent: it can take the steps of `run` from network time `time_ns` on."""
@@ -11,7 +13,7 @@ class RunReady(msgspec.Struct, array_like=True, gc=False, tag=0):
 
 
 class SchedulePart(msgspec.Struct, array_like=True, gc=False, tag=1):
-    """To an executor: its `STEP` and `LOCAL_ROW` records, which are compressed between two workers.
+    """To an executor: its `STEP` and `LOCAL_ROW` records.
 
     Network time `time_ns` was `clock_ns` on the sender's clock. The channel turns that into a lower bound on the
     receiver's.
@@ -19,18 +21,18 @@ class SchedulePart(msgspec.Struct, array_like=True, gc=False, tag=1):
 
     time_ns: int
     clock_ns: int
-    steps: bytes
-    locals: bytes
+    steps: RowBlock
+    locals: RowBlock
 
 
 class BackbonePart(SchedulePart, tag=2):
-    """To a region: the rows of its executors, and its `SLOT_ROW` and `PERIOD_ROW` records, each compressed or empty.
+    """To a region: the rows of its executors, and its `SLOT_ROW` and `PERIOD_ROW` records.
 
     The backbone has `runs` there, and has announced every period that starts before network time `announced_ns`.
     """
 
-    slots: bytes
-    periods: bytes
+    slots: RowBlock
+    periods: RowBlock
     announced_ns: int
     runs: list[int]
 

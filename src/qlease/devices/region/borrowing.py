@@ -10,7 +10,7 @@ from qlease.devices.kernel.sharing import BackboneScheduler
 from qlease.devices.kernel.tables import NEVER_NS
 from qlease.devices.messages import BackbonePart, ChannelMessage, LinkShares
 from qlease.devices.region.control import Controller
-from qlease.devices.region.grouping import group_rows
+from qlease.devices.region.grouping import group_rows, pack_group
 from qlease.protocol.reports import RunPlan
 
 
@@ -62,11 +62,10 @@ class BackboneController(Controller[BackboneScheduler]):
         own_rows = steps.get(self._worker, schedule.steps[:0]), local_rows.get(self._worker, schedule.locals[:0])
         self._send_rows(real_ns, clock_ns, *own_rows)
         for region, runs in sorted(self._region_runs.items()):
-            steps_bytes, local_bytes, slot_bytes, period_bytes = (
-                self._compressor.compress(rows[region].tobytes()) if region in rows else b""
-                for rows in (steps, local_rows, slots, periods)
+            step_block, local_block, slot_block, period_block = (
+                pack_group(rows, region) for rows in (steps, local_rows, slots, periods)
             )
-            fields = (steps_bytes, local_bytes, slot_bytes, period_bytes, self.scheduler.time_ns, sorted(runs))
+            fields = (step_block, local_block, slot_block, period_block, self.scheduler.time_ns, sorted(runs))
             self._send_message(region, BackbonePart(real_ns, clock_ns, *fields))
             if not runs:
                 del self._region_runs[region]

@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from typing import Final, Generic, TypeVar
 
 import numpy as np
-import zstandard
 
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel.loading import load_plan
@@ -14,7 +13,7 @@ from qlease.devices.kernel.tables import NEVER_NS, RESERVATION_ROW, Records
 from qlease.devices.messages import ChannelMessage, RunReady, SchedulePart
 from qlease.devices.open_report import ROW_TYPE
 from qlease.devices.region import tracing
-from qlease.devices.region.grouping import group_rows, select_rows
+from qlease.devices.region.grouping import group_rows, pack_group, select_rows
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.report_codec import RowKind
 from qlease.protocol.reports import ReadyReport, RunPlan
@@ -56,7 +55,6 @@ class Controller(Generic[SchedulerT]):
         self._send_message = send_message
         self._pacing = host.pacing
         self._herald_count = self._pause_ns = self._rested_ns = 0
-        self._compressor = zstandard.ZstdCompressor(level=1)
         seed = host.random.getrandbits(64)
         self.scheduler = scheduler_type(
             host.testbed, host.layout.settings, host.layout.processor_workers, seed, host.is_tracing
@@ -218,7 +216,4 @@ class Controller(Generic[SchedulerT]):
         """Send the rows to their executors. The first two arguments are those of `SchedulePart`."""
         groups = [dict(group_rows(rows, rows["worker"])) for rows in (steps, local_rows)]
         for worker in sorted(groups[0].keys() | groups[1].keys()):
-            contents = [rows[worker].tobytes() if worker in rows else b"" for rows in groups]
-            if worker != self._worker:
-                contents = list(map(self._compressor.compress, contents))
-            self._send_message(worker, SchedulePart(time_ns, clock_ns, *contents))
+            self._send_message(worker, SchedulePart(time_ns, clock_ns, *(pack_group(rows, worker) for rows in groups)))

@@ -7,7 +7,6 @@ from itertools import chain
 from typing import Final
 
 import numpy as np
-import zstandard
 
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel import tables
@@ -21,6 +20,7 @@ from qlease.devices.region.grouping import select_rows
 from qlease.model.slots import count_backbone_slots
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.reports import RunPlan
+from qlease.protocol.row_blocks import unpack_row_block
 
 # The region pauses for a late backbone for this long. Then it has the backbone's runs rolled back, and continues.
 BACKBONE_TIMEOUT_NS: Final = 200 * MILLISECOND
@@ -49,7 +49,6 @@ class RegionalController(Controller[RegionScheduler]):
     def __init__(self, host: DeviceHost, worker: int, send_message: Callable[[int, ChannelMessage], None]) -> None:
         super().__init__(host, worker, send_message, RegionScheduler)
         self._backbone = host.layout.controller
-        self._decompressor = zstandard.ZstdDecompressor()
         # By run: its links in this region. By crossing run: its processors in this region.
         self._links: dict[int, set[int]] = {}
         self._crossing: dict[int, list[int]] = {}
@@ -91,7 +90,10 @@ class RegionalController(Controller[RegionScheduler]):
 
     def add_backbone_part(self, part: BackbonePart) -> None:
         """Its steps wait for the region's next turn, so that one frame to each executor has both."""
-        rows = {name: self._decode_rows(getattr(part, name), row_type) for name, row_type in _PART_ROWS.items()}
+        rows = {
+            name: np.frombuffer(unpack_row_block(getattr(part, name)), row_type)
+            for name, row_type in _PART_ROWS.items()
+        }
         schedule = Schedule(np.zeros(0, tables.HERALD_ROW), **rows)
         if len(schedule.periods):
             self.scheduler.add_periods(schedule.periods)
@@ -202,9 +204,6 @@ class RegionalController(Controller[RegionScheduler]):
     def _select_lent_rows(self, rows: Records) -> Records:
         numbers = np.array([*sorted(self._lent_runs), np.iinfo(np.int64).max])
         return select_rows(rows, numbers[numbers.searchsorted(rows["run"])] == rows["run"])
-
-    def _decode_rows(self, content: bytes, row_type: np.dtype[np.void]) -> Records:
-        return np.frombuffer(self._decompressor.decompress(content) if content else b"", row_type)
 
 
 def _compute_share(weight: float, other_weight: float) -> float:

@@ -4,7 +4,6 @@ from functools import partial
 from typing import Final
 
 import numpy as np
-import zstandard
 
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel import tables
@@ -19,6 +18,7 @@ from qlease.model.timing import compute_max_age_ns, compute_usable_lifetime_ns
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
 from qlease.protocol.pacing import LOADED_LOOKAHEAD_NS
 from qlease.protocol.reports import RunPlan
+from qlease.protocol.row_blocks import unpack_row_block
 
 # A step whose messages are this much later than a pair lifetime has lost one.
 FRAME_TIMEOUT_NS: Final = 250 * MILLISECOND
@@ -38,7 +38,6 @@ class StepProcessor:
         self._max_age_ns = min(compute_max_age_ns(host.testbed), self._lifetime_ns)
         self._steps, self._locals, self._messages = bytearray(), bytearray(), bytearray()
         self._due_ns = tables.NEVER_NS
-        self._decompressor = zstandard.ZstdDecompressor()
 
     def start_run(self, run: Run, plan: RunPlan) -> None:
         is_tracker = run.tracking_worker == self._worker
@@ -49,12 +48,11 @@ class StepProcessor:
 
     def add_schedule(self, part: SchedulePart) -> None:
         is_remote = self._worker != self._host.layout.controller
-        step_bytes, local_bytes = map(self._decompressor.decompress if is_remote else bytes, (part.steps, part.locals))
-        steps = np.frombuffer(bytearray(step_bytes), tables.STEP)
+        steps = np.frombuffer(unpack_row_block(part.steps), tables.STEP)
         ages_ns = part.time_ns - steps["oldest_ns"]
         steps["birth_ns"] = part.clock_ns - ages_ns - abs(ages_ns) // CLOCK_DRIFT_DIVISOR * is_remote
         self._steps += steps.view(np.uint8).data
-        self._locals += local_bytes
+        self._locals += unpack_row_block(part.locals)
         self._due_ns = self._events.real_ns
 
     def add_messages(self, rows: bytes) -> None:
