@@ -5,8 +5,8 @@ import math
 from collections.abc import Callable
 
 from qlease.model.fidelity import convert_to_werner
-from qlease.model.purification import count_required_slots
-from qlease.model.swapping import PairQuality, Swapping
+from qlease.model.purification import PairNoise, count_required_slots
+from qlease.model.swapping import Swapping
 from qlease.scheduler.performance.network import UNREACHABLE, FloatArray, Network, compute_mean
 from qlease.scheduler.performance.queueing import LinkPrices
 from qlease.scheduler.performance.route_model import Route
@@ -81,14 +81,15 @@ def find_route(
 def find_static_route(network: Network, source: int, destination: int, swapping: Swapping) -> Route | None:
     """Return a usable route regardless of load. Without one, return the best unusable route; None if disconnected.
 
-    The fewest hops are tried first, then for a `PairQuality` the best links, then the least generation time, then only
-    ever faster swapping processors.
+    The fewest hops are tried first, then for a `PairQuality` the best links with the slots for each number of rounds,
+    then the least generation time, then only ever faster swapping processors.
     """
     shortest = find_route(network, source, destination, [1.0] * network.link_count, 1.0)
     if shortest is None or network.model.get_profile(shortest, swapping).is_usable:
         return shortest
-    if swapping.quality is not None:
-        prices = _list_quality_prices(network, swapping.quality, (source, destination))
+    for round_count in swapping.quality.round_counts if swapping.quality else ():
+        assert swapping.quality is not None
+        prices = _list_quality_prices(network, swapping.quality.noise, round_count, (source, destination))
         shortest = find_route(network, source, destination, prices, min(prices)) or shortest
         if network.model.get_profile(shortest, swapping).is_usable:
             return shortest
@@ -103,9 +104,9 @@ def find_static_route(network: Network, source: int, destination: int, swapping:
     return shortest
 
 
-def _list_quality_prices(network: Network, quality: PairQuality, ends: tuple[int, int]) -> list[float]:
+def _list_quality_prices(network: Network, noise: PairNoise, round_count: int, ends: tuple[int, int]) -> list[float]:
     """Return each link's error with that of a typical wait, or a high price if it cannot serve the program."""
-    noise, slot_count = quality.noise, count_required_slots(quality.round_counts[0], is_swapping=True)
+    slot_count = count_required_slots(round_count, is_swapping=True)
     prices = []
     for link, spec in enumerate(network.testbed.links):
         has_slots = all(end in ends or network.model.count_purifying_slots(end) >= slot_count for end in spec.ends)
