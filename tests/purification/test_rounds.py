@@ -138,6 +138,14 @@ def test_route_avoids_a_processor_with_too_few_slots():
     assert {result.route for result in cluster.read_results(job)} == {(0, 4, 3, 2)}
 
 
+@pytest.mark.parametrize("processor", [1, 3])
+def test_route_avoids_a_processor_with_too_few_slots_for_the_rounds_of_a_minimum(processor):
+    overrides, links = (ProcessorOverride(processor, communication_qubits=2),), (*pairwise(range(4)), (0, 3))
+    cluster = start_cluster(replace(build_line(3, **STABLE_NOISE), links=links, processor_overrides=overrides))
+    job = run_submission(cluster, build_submission((0, 2), 1, 3, min_pair_fidelity=0.95))
+    assert {result.route for result in cluster.read_results(job)} == {(0, 4 - processor, 2)}
+
+
 @pytest.mark.parametrize(("hop_count", "other_hop_count"), [(1, 1), (1, 3), (3, 1), (3, 3)])
 def test_another_user_keeps_about_half_of_a_link(hop_count, other_hop_count):
     """At half of 500 pairs per second, 640 gates take 2.56 s. A turn for each operation gave them up to 7.8 s."""

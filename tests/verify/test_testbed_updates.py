@@ -100,12 +100,12 @@ def test_program_leaves_a_processor_that_an_update_makes_unusable_for_it(fields)
 @pytest.mark.parametrize("options", [{"purification_rounds": 1}, {"min_pair_fidelity": 0.985}], ids=str)
 def test_purifying_program_leaves_a_processor_that_an_update_leaves_with_too_few_slots(options):
     cluster = create_cluster(RING)
-    program = generate_mirror_program(Random(0), (0, 2), 20, pinned=True, executions=6)
+    program = generate_mirror_program(Random(0), (0, 2), 40, pinned=True, executions=10)
     job = cluster.submit(replace(program.submission, **options))
     wait_for_results(cluster, job, TIMEOUT_NS)
     processor = list_remote_results(cluster, job)[0].route[1]
     update_testbed(cluster, replace(RING, processor_overrides=(ProcessorOverride(processor, communication_qubits=2),)))
-    assert cluster.run_until_done(10 * SECOND)
+    assert not job.is_done and cluster.run_until_done(TIMEOUT_NS)
     assert processor not in (result := list_remote_results(cluster, job)[-1]).route and len(result.pairs) > 2
 
 
