@@ -35,7 +35,7 @@ from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed, build_grid_links
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 from qlease.protocol import catalog_api, ledger_api
 from qlease.protocol.layout import get_coordinator, get_node_index, get_role
-from qlease.protocol.scheduler_choice import call_scheduler
+from qlease.protocol.scheduler_choice import SchedulerChooser
 from qlease.protocol.tokens import hash_token
 from qlease.raft.service import GetReplicaStatus, ReplicaStatus
 from qlease.runtime.rpc.client import compute_probe_interval_ns
@@ -304,7 +304,7 @@ class ModelCluster:
         self.simulator = simulator = Simulator(1, 1300_000)
         self.counts = Counter()
         self.latencies_ns = []
-        self._call_indexes = itertools.count()
+        self._schedulers = SchedulerChooser()
         self.dead_workers = set()
         self._failed_ns = 0
         self._slowdown = slowdown
@@ -404,7 +404,7 @@ class ModelCluster:
 
     async def _call_scheduler(self, request, response_type):
         call = functools.partial(self.client.call, request=request, response_type=response_type)
-        return await call_scheduler(call, self.layout, request, next(self._call_indexes))
+        return await self._schedulers.call_scheduler(call, self.layout, request)
 
     def _count_frame(self, source, destination, payload):
         for name, peer in ((source, destination), (destination, source)):

@@ -128,6 +128,17 @@ def test_small_programs_need_more_gateways_and_shards_for_the_same_goodput():
         assert len(names) == 1 or {"gateway", *DEVICE_ROLES}.isdisjoint(map(get_role, names))
 
 
+@pytest.mark.parametrize(
+    ("testbed", "goodput", "expected"), [("xlarge", 400_000, 11), ("xlarge", 10_000, 0), ("reference", 70_000, 0)]
+)
+def test_regions_get_schedulers_when_one_would_be_the_limit(testbed, goodput, expected):
+    options = ClusterOptions(testbed=BUILT_IN_TESTBEDS[testbed])
+    plan = plan_deployment(build_hosts(400), options, goodput, traffic=TRAFFIC_BY_WORKLOAD["service"])
+    active_names = [plan.layout.rank_schedulers(region)[0] for region in range(expected)]
+    assert len(plan.layout.list_schedulers()) == 3 * expected
+    assert len({plan.addresses[name].host for name in active_names}) == expected
+
+
 def test_plan_command_sizes_for_a_workload(tmp_path):
     (path := tmp_path / "hosts.toml").write_text('hosts = ["a[1-24]"]')
     arguments = ("--inventory", path, "--output", tmp_path / "plan", "--workload", "pinned", "--json")

@@ -258,7 +258,8 @@ class ClusterHandle:
         ready.update(name for name in names if get_role(name) == "gateway")
         workers = {name: GetWorkerStatus() for name in names if get_role(name) == "worker"}
         ready.update(query_nodes(self.directory, workers, WorkerStatus, QUERY_TIMEOUT_S))
-        ready.update(self.query_statistics([name for name in names if get_role(name) in ("relay", "sampler", "spare")]))
+        stateless_roles = ("relay", "sampler", "scheduler", "spare")
+        ready.update(self.query_statistics([name for name in names if get_role(name) in stateless_roles]))
         return [name for name in names if name not in ready]
 
     def wait_until_ready(

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import time
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Sequence
@@ -39,7 +38,7 @@ from qlease.protocol.ledger_api import (
     RevokeCredentials,
 )
 from qlease.protocol.ordering import GetChangeCount
-from qlease.protocol.scheduler_choice import call_scheduler
+from qlease.protocol.scheduler_choice import SchedulerChooser
 from qlease.runtime.rpc.client import AsyncRequestClient
 
 T = TypeVar("T")
@@ -70,7 +69,7 @@ class Backend:
         self._passed_owners: OrderedDict[str, int] = OrderedDict()
         # By shard count, a time at which every former owner had committed its seal.
         self._sealed_at: dict[int, float] = {}
-        self._call_indexes = itertools.count()
+        self._schedulers = SchedulerChooser()
         self._load_layout(layout)
 
     def apply_map(self, cluster_map: ClusterMap) -> None:
@@ -98,7 +97,7 @@ class Backend:
 
         try:
             if isinstance(request, SchedulerRequest):
-                return await call_scheduler(call, self.layout, request, next(self._call_indexes))
+                return await self._schedulers.call_scheduler(call, self.layout, request)
             return await call(self.catalog_replicas)
         except ProgramRefusedError as error:
             # Even a refusal as infeasible can rest on measured latencies.

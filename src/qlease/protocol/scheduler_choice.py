@@ -12,6 +12,9 @@ T = TypeVar("T")
 
 # Another region may not lack these.
 _REGIONAL_RESOURCES: Final = frozenset(("queue", "worker CPU", "link", "data qubits", "devices"))
+# When every region is full, a second refusal only costs time. So those that fail are limited to a share of the calls.
+_RETRIES_PER_CALL: Final = 0.1
+_MAX_RETRY_BUDGET: Final = 10.0
 # The multiples of the golden ratio spread evenly over an interval.
 _GOLDEN_RATIO: Final = (5**0.5 - 1) / 2
 
@@ -26,33 +29,45 @@ def find_home_region(layout: Layout, program_id: str, demand: Demand) -> int:
     return _choose_region(layout, position, demand)
 
 
-async def call_scheduler(
-    call: Callable[[list[str]], Awaitable[T]], layout: Layout, request: SchedulerRequest, call_index: int
-) -> T:
-    """Pass the nodes of a scheduler to `call`. If it lacks capacity for an unpinned program, ask one other region.
+class SchedulerChooser:
+    """Routes the requests of one caller."""
 
-    `call_index` counts the caller's calls, which spreads the choices that no program ID decides.
-    """
-    if not layout.has_regional_schedulers:
-        return await call(layout.list_catalog_replicas())
-    position = call_index * _GOLDEN_RATIO % 1
-    demand: Demand | None
+    def __init__(self) -> None:
+        self._call_count = 0
+        self._retry_budget = _MAX_RETRY_BUDGET
+
+    async def call_scheduler(
+        self, call: Callable[[list[str]], Awaitable[T]], layout: Layout, request: SchedulerRequest
+    ) -> T:
+        """Pass the nodes of a scheduler to `call`. If it lacks capacity for an unpinned program, ask a neighbor."""
+        if not layout.has_regional_schedulers:
+            return await call(layout.list_catalog_replicas())
+        self._call_count += 1
+        self._retry_budget = min(self._retry_budget + _RETRIES_PER_CALL, _MAX_RETRY_BUDGET)
+        position = self._call_count * _GOLDEN_RATIO % 1
+        region, demand = _route_request(layout, request, position)
+        try:
+            return await call(layout.rank_schedulers(region))
+        except OverloadedError as error:
+            can_move = layout.region_count > 1 and (demand is None or demand.pinned_processors is None)
+            if not can_move or error.resource not in _REGIONAL_RESOURCES or self._retry_budget < 1:
+                raise
+        self._retry_budget -= 1
+        # The neighbors in the interval share shards with the first choice.
+        neighbor = (region + (1 if position < 0.5 else -1)) % layout.region_count
+        result = await call(layout.rank_schedulers(neighbor))
+        self._retry_budget += 1
+        return result
+
+
+def _route_request(layout: Layout, request: SchedulerRequest, position: float) -> tuple[int, Demand | None]:
+    """`position` decides the region of a request without a program ID."""
     if isinstance(request, AdmitBatch):
-        region = find_home_region(layout, request.members[0].program_id, demand := request.demands[0])
-    elif isinstance(request, AdmitProgram):
-        region = find_home_region(layout, request.program_id, demand := request.demand)
-    else:
-        region = _choose_region(
-            layout, position, demand := None if isinstance(request, CheckAdmission) else request.demand
-        )
-    try:
-        return await call(layout.rank_schedulers(region))
-    except OverloadedError as error:
-        is_pinned = demand is not None and demand.pinned_processors is not None
-        if is_pinned or layout.region_count == 1 or error.resource not in _REGIONAL_RESOURCES:
-            raise
-    # The neighbors in the interval share shards with the first choice.
-    return await call(layout.rank_schedulers((region + (1 if position < 0.5 else -1)) % layout.region_count))
+        return find_home_region(layout, request.members[0].program_id, request.demands[0]), request.demands[0]
+    if isinstance(request, AdmitProgram):
+        return find_home_region(layout, request.program_id, request.demand), request.demand
+    demand = None if isinstance(request, CheckAdmission) else request.demand
+    return _choose_region(layout, position, demand), demand
 
 
 def _choose_region(layout: Layout, position: float, demand: Demand | None) -> int:

@@ -23,6 +23,7 @@ COSTS_BY_ROLE: Final = {
     "ledger": NETWORK_COSTS._replace(report_byte_ns=100),
     "relay": NETWORK_COSTS,
     "catalog": NETWORK_COSTS,
+    "scheduler": NETWORK_COSTS,
 }
 # The hypervisor suspends a host once in every period in which it was busy for more than this share.
 STALL_PERIOD_NS: Final = 100 * MILLISECOND

@@ -78,11 +78,6 @@ class RegionDirectory:
     def list_loads(self) -> list[DeviceLoads]:
         return [region.loads for region in self._regions if region.loads]
 
-    def list_unscheduled_regions(self) -> list[int]:
-        """Return the regions that no node has taken over within a standby's timeout."""
-        oldest_tick = self._tick - _STANDBY_TICK_COUNT
-        return [index for index, region in enumerate(self._regions) if region.heard_tick < oldest_tick]
-
     def renew_admissions(self, program_ids: Iterable[str]) -> None:
         for program_id in program_ids:
             if (record := self._state.programs.get(program_id)) is not None and record.region < len(self._regions):
@@ -92,8 +87,8 @@ class RegionDirectory:
         """Ask the standbys of a silent region to call. The first that does takes it over."""
         self._tick, self._conditions = self._tick + 1, conditions
         for index, region in enumerate(self._regions):
-            if self._is_vacant(index):
-                for node in region.nodes:
+            for node in region.nodes:
+                if self._is_vacant(index, node):
                     self._replica.environment.send(node, _SYNC_REQUEST)
 
     def set_devices(self, devices: DeviceState) -> None:
@@ -137,14 +132,17 @@ class RegionDirectory:
         else:
             reply.send(None)
 
-    def _is_vacant(self, index: int) -> bool:
-        return self._tick - self._regions[index].heard_tick >= MAX_SILENT_TICK_COUNT
+    def _is_vacant(self, index: int, node: str) -> bool:
+        """The first standby gets one tick of precedence, because the planner has left room on its host."""
+        region, owner = self._regions[index], self._state.regions.assignments.owners.get(index)
+        standbys = [name for name in region.nodes if owner is None or name != owner.node]
+        return self._tick - region.heard_tick >= MAX_SILENT_TICK_COUNT + (node in standbys[1:])
 
     def _may_take_over(self, index: int, node: str) -> bool:
         region, owner = self._regions[index], self._state.regions.assignments.owners.get(index)
         if region.is_assigning or node not in region.nodes:
             return False
-        if self._is_vacant(index) or (owner is not None and owner.node == node):
+        if self._is_vacant(index, node) or (owner is not None and owner.node == node):
             return True
         if node != region.nodes[0]:
             return False

@@ -27,6 +27,7 @@ NODE_MEMORY_GIB: Final = {
     "gateway": 0.3,
     "sampler": 0.1,
     "catalog": 0.3,
+    "scheduler": 0.15,
 }
 POOL_PROCESS_MEMORY_GIB: Final = 0.5
 

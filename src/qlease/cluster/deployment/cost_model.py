@@ -79,8 +79,12 @@ EXECUTOR_COST: Final = RoleCost(0.2, 10e-6, 4e-6, 2e-3)
 RELAY_COST: Final = RoleCost(0.15, 3e-6, 2e-6)
 LEADER_COST: Final = RoleCost(0.42, 10e-6, 2e-6, 4e-3)
 FOLLOWER_COST: Final = RoleCost(0.12, 1.5e-6, 0.4e-6, 1.2e-3)
-CATALOG_LEADER_COST: Final = RoleCost(0.28, program_s=2.2e-3)
-CATALOG_FOLLOWER_COST: Final = RoleCost(0.06, program_s=0.3e-3)
+# A region's scheduler costs as much for a program, and the catalog's leader then only commits its batches.
+SCHEDULING_LEADER_COST: Final = RoleCost(0.28, program_s=4e-3)
+SCHEDULER_COST: Final = RoleCost(0.15, program_s=4e-3)
+STANDBY_SCHEDULER_COST: Final = RoleCost(0.01)
+CATALOG_LEADER_COST: Final = RoleCost(0.4, program_s=0.2e-3)
+CATALOG_FOLLOWER_COST: Final = RoleCost(0.06, program_s=0.05e-3)
 GATEWAY_COST: Final = RoleCost(0.05, 5e-6, program_s=24e-3)
 SAMPLER_COST: Final = RoleCost(0.02, 1.2e-6, program_s=10e-3)
 
@@ -121,7 +125,13 @@ def estimate_coordinator_costs(layout: Layout, traffic: Traffic, lost_coordinato
     for shard in range(layout.shard_count):
         add_group(layout.rank_ledger_replicas(shard), LEADER_COST, FOLLOWER_COST, 1 / layout.shard_count)
     *others, preferred = layout.list_catalog_replicas()
-    add_group([preferred, *others], CATALOG_LEADER_COST, CATALOG_FOLLOWER_COST, 1)
+    leader_cost = CATALOG_LEADER_COST if layout.has_regional_schedulers else SCHEDULING_LEADER_COST
+    add_group([preferred, *others], leader_cost, CATALOG_FOLLOWER_COST, 1)
+    for region, count in (
+        collections.Counter(layout.processor_regions).items() if layout.has_regional_schedulers else ()
+    ):
+        share = count / len(layout.processor_regions)
+        add_group(layout.rank_schedulers(region), SCHEDULER_COST, STANDBY_SCHEDULER_COST, share)
     relays = list_live_nodes(layout.list_relays())
     frame_cores = RELAY_COST.frame_cores * len(set(layout.processor_workers)) / len(relays)
     for names, cost in (

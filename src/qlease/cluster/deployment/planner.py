@@ -137,10 +137,12 @@ class _Planner:
         return assignment
 
     def _estimate_goodput(self, layout: Layout, assignment: Mapping[str, str], demand: float) -> float:
-        """No size relieves a controller or a catalog replica on a host of its own, so their limits are left out."""
+        """No size relieves a controller, scheduler or catalog replica on its own host, so their limits are left out."""
         controllers = map(get_worker_name, (layout.controller, *layout.regional_controllers))
         node_counts = collections.Counter(assignment.values())
-        fixed_hosts = {assignment[name] for name in (*controllers, *layout.list_catalog_replicas())}
+        fixed_hosts = {
+            assignment[name] for name in (*controllers, *layout.list_catalog_replicas(), *layout.list_schedulers())
+        }
         fixed_hosts = {host for host in fixed_hosts if node_counts[host] == 1}
 
         def find_limit(limits: list[HostLimit]) -> float:
@@ -159,10 +161,12 @@ class _Planner:
         )
         relay_cores = relay_cost.estimate_node_cost(self._traffic).compute_cores(demand)
         pool_size = min(MAX_POOL_SIZE, *self.core_counts.values())
+        needs_regions = len(set(workers[1])) > 1 and self._count_nodes(cost_model.SCHEDULING_LEADER_COST, demand) > 1
         return Layout(
             spec,
             *workers,
             count,
+            has_regional_schedulers=needs_regions,
             shard_count=options.shard_count or self._count_nodes(cost_model.LEADER_COST, demand),
             gateway_count=options.gateway_count
             or self._count_nodes(cost_model.GATEWAY_COST, demand / count, pool_size),

@@ -66,7 +66,11 @@ def _move_services(cluster_map: ClusterMap, names: Sequence[str], host: str) -> 
     added_replicas = set(cluster_map.target_layout.list_replicas()).difference(cluster_map.layout.list_replicas())
     for name in names:
         role = get_role(name)
-        if role in ("relay", "sampler") or (role == "gateway" and has_certificate) or name in added_replicas:
+        if (
+            role in ("relay", "sampler", "scheduler")
+            or (role == "gateway" and has_certificate)
+            or name in added_replicas
+        ):
             addresses[name] = allocate_address(addresses, name, host)
     return replace(cluster_map, addresses=addresses)
 

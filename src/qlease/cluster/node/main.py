@@ -93,6 +93,10 @@ def build_protocol_node(
         runner.network.create_inbox()
     if role in DEVICE_ROLES:
         return cleanup.enter_context(contextlib.closing(_build_worker_host(runner, layout, directory)))
+    if role == "scheduler":
+        from qlease.catalog.regional.node import create_scheduler_node
+
+        return create_scheduler_node(runner, layout, has_real_hosts=True)
     if role == "relay":
         from qlease.devices.relay import Relay
 

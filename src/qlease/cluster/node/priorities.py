@@ -18,7 +18,16 @@ from qlease.runtime.processes.controls import (
 )
 
 # Raising a priority needs privileges, so the roles off the feed-forward path lower theirs.
-NICENESS_BY_ROLE: Final = {"worker": 0, "spare": 0, "relay": 0, "ledger": 2, "catalog": 3, "gateway": 4, "sampler": 4}
+NICENESS_BY_ROLE: Final = {
+    "worker": 0,
+    "spare": 0,
+    "relay": 0,
+    "ledger": 2,
+    "catalog": 3,
+    "scheduler": 3,
+    "gateway": 4,
+    "sampler": 4,
+}
 # About nine times the default weight.
 CLUSTER_NICENESS: Final = -10
 SESSION_NICENESS_FACTOR: Final = 2

@@ -11,6 +11,7 @@ STANDBY_OPTION: Final = "--standby"
 _MODULE_BY_ROLE: Final = {
     "gateway": "qlease.gateway.server",
     "catalog": "qlease.catalog.controllers.failover",
+    "scheduler": "qlease.catalog.regional.node",
     "ledger": "qlease.ledger.service",
     "sampler": "qlease.sampler.service.node",
     "relay": "qlease.devices.relay",

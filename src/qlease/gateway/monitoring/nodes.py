@@ -29,7 +29,9 @@ class NodeMonitor:
     def __init__(self, layout: Layout, health: HealthMonitor, probe_client: AsyncRequestClient | None) -> None:
         self._health = health
         self._client = probe_client
-        self.services = self._share_pings([*layout.list_gateways(), *layout.list_relays(), *layout.list_samplers()])
+        self.services = self._share_pings(
+            [*layout.list_gateways(), *layout.list_relays(), *layout.list_samplers(), *layout.list_schedulers()]
+        )
         self._workers = self._share_pings([*layout.list_workers(), *layout.list_spares()])
         self.encoded_health = SharedFetch(self._encode_health, _MIN_AGE_S)
 

@@ -25,7 +25,12 @@ class StepCollector:
         self._client = probe_client
         replicas = [name for shard in range(layout.shard_count) for name in layout.list_ledger_replicas(shard)]
         others = (layout.list_gateways(), layout.list_samplers(), layout.list_relays(), layout.list_workers())
-        self._nodes = [*layout.list_catalog_replicas(), *replicas, *(name for names in others for name in names)]
+        self._nodes = [
+            *layout.list_catalog_replicas(),
+            *layout.list_schedulers(),
+            *replicas,
+            *(name for names in others for name in names),
+        ]
         self.recent_steps = SharedFetch(lambda: self.fetch_steps(METRICS_WINDOW_S), METRICS_MAX_AGE_S)
 
     async def fetch_steps(self, window_s: float) -> dict[str, LongestStep]:

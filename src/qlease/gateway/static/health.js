@@ -25,7 +25,7 @@ export function listProblems({ nodes, outages, low_disk: lowDisk }, cluster) {
   const isLost = (coordinator) => nodes.every((node) => node.coordinator !== coordinator || down.includes(node));
   const lost = [...new Set(down.map((node) => node.coordinator))].filter((index) => index !== null && isLost(index));
   add("warning", `${countNouns(lost.length, "coordinator")} unreachable`, lost.map((index) => `c${index}`));
-  for (const [noun, ...roles] of [["replica", "catalog", "ledger"], ["gateway"], ["relay"], ["sampler"], ["worker"], ["spare"]]) {
+  for (const [noun, ...roles] of [["replica", "catalog", "ledger"], ["scheduler"], ["gateway"], ["relay"], ["sampler"], ["worker"], ["spare"]]) {
     const selected = down.filter((node) => [noun, ...roles].includes(node.role) && !lost.includes(node.coordinator));
     add("warning", `${countNouns(selected.length, noun)} unreachable`, listNames(selected));
   }

@@ -24,7 +24,7 @@ from qlease.protocol.ledger_api import (
     ReadResults,
 )
 from qlease.protocol.program_codec import encode_program
-from qlease.protocol.scheduler_choice import call_scheduler
+from qlease.protocol.scheduler_choice import SchedulerChooser
 from qlease.verify.audit.lines import decode_pairs, decode_results
 from qlease.verify.history import Accepted, ClientRecord, Refused, StatusRead, record_pairs, record_results
 from qlease.verify.simulation.client import RETRY_DELAY_NS, SimulatedClient
@@ -142,7 +142,7 @@ class SimulatedJob:
         """Admit and store the compiled program without a gateway."""
         admission = AdmitProgram(self.id, self.user, self.program.demand)
         call = partial(self._client.call, request=admission, response_type=PlaceProgram | None)
-        placement = await call_scheduler(call, self._get_layout(), admission, len(self.records))
+        placement = await SchedulerChooser().call_scheduler(call, self._get_layout(), admission)
         encoded = encode_program(self.program)
         if len(self._get_layout().list_owners(self.id)) > 1:
             await self._call_shard(HasTombstone(self.id), bool)
