@@ -154,3 +154,21 @@ def test_another_user_keeps_about_half_of_a_link(hop_count, other_hop_count):
     job = cluster.submit(build_submission((0, other_hop_count), 16, 40), at_ns=2 * SECOND)
     assert cluster.simulator.wait_until(lambda: job.is_done, 60 * SECOND)
     assert job.status.physical_time_s < 1.25 * 2.56
+
+
+@pytest.mark.parametrize(
+    ("hop_count", "width", "fields", "options"),
+    [
+        (1, 4, {}, {"purification_rounds": 2}),
+        (3, 1, {"communication_qubits": 4, "pair_lifetime_ms": 25}, {"purification_rounds": 2}),
+        (6, 8, {}, {"min_pair_fidelity": 0.927, "purification_rounds": 0}),
+    ],
+)
+def test_tightest_admitted_deadline_is_met(hop_count, width, fields, options):
+    cluster = start_cluster(build_line(hop_count, **fields))
+    for step in range(40):
+        job = cluster.submit(build_submission((0, hop_count), width, 200 // width, deadline_s=1.1**step, **options))
+        assert cluster.run_until_done()
+        if job.refusal is None:
+            break
+    assert step > 0 and 0.2 < (job.status.operations_finished_at - job.status.submitted_at) / 1.1**step < 1

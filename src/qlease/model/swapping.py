@@ -15,11 +15,15 @@ from qlease.model.timing import compute_route_timing
 
 
 class PairQuality(NamedTuple):
-    """A program's `min_pair_fidelity` or 0, and the numbers of rounds from which admission chooses for each route."""
+    """A program's `min_pair_fidelity` or 0, and the numbers of rounds from which admission chooses for each route.
+
+    If it `is_contended`, admission expects other bookings on its links, whose unequal queues make attempts fail.
+    """
 
     min_fidelity: float
     round_counts: range
     noise: PairNoise
+    is_contended: bool = False
 
 
 class Swapping(NamedTuple):

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qlease.model.fidelity import convert_to_werner
-from qlease.model.purification import compute_state_fidelity, decay_state, purify_states
+from qlease.model.purification import MAX_ROUND_COUNT, compute_state_fidelity, decay_state, purify_states
 from qlease.model.swapping import PairQuality, Swapping
 from qlease.model.testbed import LinkSpec, Testbed
 from qlease.model.timing import compute_route_timing
@@ -26,10 +26,14 @@ _FIDELITY_MARGIN: Final = 1e-11
 
 
 class _Outputs(NamedTuple):
-    """Samples of one hop's output. It is known `durations_ns` after the order, and `ages_ns` after its first herald."""
+    """Samples of one hop's output. It is known `durations_ns` after the order, and `ages_ns` after its first herald.
+
+    The second input of its last round, with that round, takes `second_inputs_ns`.
+    """
 
     durations_ns: Floats
     ages_ns: Floats
+    second_inputs_ns: Floats
     busy_ns: Floats
     states: Floats
 
@@ -43,9 +47,12 @@ class SampledGeneration(NamedTuple):
 
 
 def sample_generation(
-    testbed: Testbed, route: Sequence[int], swapping: Swapping, round_count: int
+    testbed: Testbed, route: Sequence[int], swapping: Swapping, round_count: int, booking_counts: Sequence[int] = ()
 ) -> SampledGeneration:
-    """With sequential swaps, `route` is in the order of generation."""
+    """With sequential swaps, `route` is in the order of generation.
+
+    With `booking_counts`, the attempt has a random rank among that many bookings on each link.
+    """
     quality, timing = swapping.quality, compute_route_timing(testbed, route)
     assert quality is not None
     measurements_ns = np.array(
@@ -54,7 +61,15 @@ def sample_generation(
             for index in route
         ]
     )
-    durations_ns, ages_ns, busy_ns, states = _sample_hops(testbed, route, quality, measurements_ns, round_count)
+    outputs = _sample_hops(testbed, route, quality, measurements_ns, round_count)
+    durations_ns, ages_ns, _, busy_ns, states = outputs
+    for position, count in enumerate(booking_counts):
+        ranks = _get_order(len(route) + position) % count
+        durations_ns[position] += ranks * busy_ns[position].mean() + ranks**0.5 * (
+            np.roll(busy_ns[position], 1) - busy_ns[position].mean()
+        )
+    if round_count == MAX_ROUND_COUNT and not swapping.is_sequential:
+        _add_turns(testbed, route, outputs, quality.noise.coherence_ns)
     heralds_ns = durations_ns.cumsum(axis=0) if swapping.is_sequential else durations_ns
     offsets_ns = np.array(timing.offsets_ns, np.float64)[:, None]
     delays_ns, firsts_ns = np.diff(offsets_ns, axis=0), heralds_ns - ages_ns
@@ -106,6 +121,20 @@ def describe_quality_defect(
     return f"{target} is out of reach: " * bool(swapping.quality.min_fidelity) + "; ".join(texts)
 
 
+def _add_turns(testbed: Testbed, route: Sequence[int], outputs: _Outputs, coherence_ns: int) -> None:
+    """Delay the later of two hops that make their second inputs at once, if their common processor lacks the slots."""
+    for position in range(1, len(route) - 1):
+        if testbed.processors[route[position]].communication_qubits <= 2 * MAX_ROUND_COUNT:
+            hops = slice(position - 1, position + 1)
+            ends_ns = outputs.durations_ns[hops]
+            starts_ns = ends_ns - outputs.second_inputs_ns[hops]
+            waits_ns = (ends_ns[::-1] - starts_ns).clip(min=0) * (starts_ns >= starts_ns[::-1])
+            outputs.durations_ns[hops] += waits_ns
+            outputs.ages_ns[hops] += waits_ns
+            # Both halves of the first input wait, and the last round detects two of their three errors.
+            outputs.states[hops] *= np.exp(-2 * waits_ns / (3 * coherence_ns))[:, None]
+
+
 def _sample_hops(
     testbed: Testbed, route: Sequence[int], quality: PairQuality, measurements_ns: Floats, round_count: int
 ) -> _Outputs:
@@ -133,6 +162,7 @@ def _sample_outputs(link: LinkSpec, measurement_ns: int, coherence_ns: int, roun
     busy_ns = link.attempt_period_ns * np.floor(np.log1p(-generator.random(count)) / log_failure + 1)
     states = np.full((3, count), convert_to_werner(link.initial_fidelity))
     durations_ns, ages_ns, round_ns = busy_ns + 2 * link.delay_ns, np.zeros(count), measurement_ns + link.delay_ns
+    second_inputs_ns = ages_ns
     for _ in range(round_count):
         kept, measured = slice(0, len(busy_ns) - 1, 2), slice(1, None, 2)
         probabilities, output = purify_states(
@@ -144,12 +174,13 @@ def _sample_outputs(link: LinkSpec, measurement_ns: int, coherence_ns: int, roun
             np.array(output)[:, is_success],
             (ages_ns[kept] + durations_ns[measured] + round_ns)[is_success],
         )
+        second_inputs_ns = (durations_ns[measured] + round_ns)[is_success]
         durations_ns, busy_ns = (
             np.diff(times_ns.cumsum()[is_success], prepend=0)
             for times_ns in (durations_ns[kept] + durations_ns[measured] + round_ns, busy_ns[kept] + busy_ns[measured])
         )
     indices = np.arange(_SAMPLE_COUNT) % len(busy_ns)
-    return _Outputs(durations_ns[indices], ages_ns[indices], busy_ns[indices], states[:, indices])
+    return _Outputs(*(column[..., indices] for column in (durations_ns, ages_ns, second_inputs_ns, busy_ns, states)))
 
 
 def _sum_storage_ns(heralds_ns: Floats, offsets_ns: Floats, measurements_ns: Floats) -> Floats:

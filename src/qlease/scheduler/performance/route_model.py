@@ -3,9 +3,10 @@
 import functools
 import math
 from collections.abc import Sequence
+from itertools import chain
 from typing import NamedTuple
 
-from qlease.model.program import RunOptions
+from qlease.model.program import Demand, Placement, RunOptions
 from qlease.model.purification import count_required_slots
 from qlease.model.settings import Settings
 from qlease.model.slots import build_backbone_testbed, compute_booking_limit, compute_slot_share, count_backbone_slots
@@ -31,6 +32,7 @@ Route = tuple[int, ...]
 MIN_SUCCESS_PROBABILITY = 0.001
 # Under `try-release`, a route that has become free stays idle for about this many generation times of a backoff.
 _BACKOFF_GENERATION_COUNT = 2
+_MIN_CONTENDED_PROBABILITY = 2 * MIN_SUCCESS_PROBABILITY
 _CACHED_ROUTE_COUNT = 16_384
 
 
@@ -110,6 +112,22 @@ class RouteModel:
     def guaranteed(self) -> "RouteModel":
         """The model for deadlines. With regions, any run may be left with half of each processor's slots."""
         return self if self.region_count == 1 else RouteModel(build_backbone_testbed(self.testbed), self.settings)
+
+    def choose_program_swapping(self, demand: Demand) -> Swapping:
+        """A wide program queues behind itself, and a deadline must hold when others arrive."""
+        swapping = choose_swapping(self.testbed, self.settings, demand.options, demand.pair_noise)
+        if swapping.quality and (demand.deadline_s is not None or demand.parallelism >= 2):
+            return swapping._replace(quality=swapping.quality._replace(is_contended=True))
+        return swapping
+
+    def has_usable_routes(self, demand: Demand, placement: Placement) -> bool:
+        """Return whether a placement from an earlier version of the testbed can stay, with its numbers of rounds."""
+        swapping, round_counts = (
+            self.choose_program_swapping(demand),
+            chain.from_iterable(placement.purification_rounds),
+        )
+        profiles = (self.get_profile(route, swapping) for routes in placement.routes for route in routes)
+        return all(profile.is_usable and profile.round_count == next(round_counts, 0) for profile in profiles)
 
     def get_profile(self, route: Route, swapping: Swapping | None = None) -> RouteProfile:
         is_default = swapping is None or (len(route) == 2 and swapping.quality is None)
@@ -245,6 +263,14 @@ class RouteModel:
             windows_ns = [budget_ns - trip_ns for trip_ns in trips_ns]
         if swapping.quality is not None:
             generation = sample_generation(testbed, route, swapping, round_count).generation
+            if swapping.quality.is_contended and len(specs) > 1:
+                counts = [
+                    self._count_link_bookings(route, link, round_count) for link in testbed.list_route_links(route)
+                ]
+                contended = sample_generation(testbed, route, swapping, round_count, counts).generation.probability
+                # Contention makes no route unusable, because a retry passes the other bookings.
+                lowest = min(generation.probability, _MIN_CONTENDED_PROBABILITY)
+                generation = generation._replace(probability=max(contended, lowest))
         elif swapping.is_sequential and len(specs) > 1:
             generation = model_sequential_generation(testbed, route, swapping)
         else:
@@ -284,7 +310,7 @@ class RouteModel:
         link_work_ns = [
             max(
                 self.settings.booked_work_factor * time_ns,
-                (setup_ns + herald_ns) / self._count_link_bookings(route, link, attempt),
+                (setup_ns + herald_ns) / self._count_link_bookings(route, link, round_count),
             )
             for link, time_ns, herald_ns in zip(links, generation.busy_ns, generation.heralds_ns, strict=True)
         ]
@@ -294,8 +320,8 @@ class RouteModel:
         claimed_count = max(attempt.round_count * (2 if 0 < position < len(route) - 1 else 1), 1)
         return max((self.testbed.processors[route[position]].communication_qubits - 1) // claimed_count, 1)
 
-    def _count_link_bookings(self, route: Route, link: int, attempt: _Attempt) -> int:
-        return math.ceil(self._get_booking_limit(link) / (1 + attempt.round_count * (len(route) > 2)))
+    def _count_link_bookings(self, route: Route, link: int, round_count: int) -> int:
+        return math.ceil(self._get_booking_limit(link) / (1 + round_count * (len(route) > 2)))
 
     def _compute_interval_ns(self, route: Route, links: tuple[int, ...], attempt: _Attempt) -> float:
         """Return the time per attempt with a backlog, under the limits of the links' and the processors' bookings."""
@@ -308,7 +334,7 @@ class RouteModel:
             setup_ns += (settings.claim_protocol == "try-release") * _BACKOFF_GENERATION_COUNT * service_ns
         messages_ns = 2 * max(testbed.links[link].delay_ns for link in links)
         delay_ns, response_ns = setup_ns + messages_ns, generation.end_ns - messages_ns
-        link_count = min(self._count_link_bookings(route, link, attempt) for link in links)
+        link_count = min(self._count_link_bookings(route, link, attempt.round_count) for link in links)
         claim_count = min(self._count_processor_bookings(route, position, attempt) for position in range(len(route)))
         if trip_ns:
             # Reserved halves wait in pairs at a processor that swaps.
