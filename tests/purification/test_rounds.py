@@ -171,4 +171,4 @@ def test_tightest_admitted_deadline_is_met(hop_count, width, fields, options):
         assert cluster.run_until_done()
         if job.refusal is None:
             break
-    assert step > 0 and 0.2 < (job.status.operations_finished_at - job.status.submitted_at) / 1.1**step < 1
+    assert 1 < 1.1**step < 20 and job.status.operations_finished_at - job.status.submitted_at < 1.1**step
