@@ -96,3 +96,9 @@ programs on the old devices.
 
 **These are the runs that the costs were fitted to**, so they show no more than a consistent fit. The costs per swap and per small program come from one machine, doubled for those hosts.
 A regional controller is assumed to cost what the single one does for its share, and the backbone what that one does for the pinned routes that cross a border.
+
+## Unequal hosts
+
+The hosts' speeds differ by a factor of 2 or more, and one slow controller or shard leader slows every program that it serves. With 60 such nodes on 400 hosts, some are always slow. The inventory now takes a `speed`.
+The search still assumes equal hosts, and afterwards exchanges them by load and speed. Packing by speed would use fast hosts better, but would put two latency-critical nodes on one core.
+`doctor` now scales each host by its own measurement instead of the median. Neither change has been measured on real hosts.

@@ -6,8 +6,11 @@ import msgspec
 import pytest
 
 from qlease.cluster.deployment.cost_model import REFERENCE_ITERATION_NS
+from qlease.cluster.deployment.inventory import Host
+from qlease.cluster.deployment.planner import plan_deployment
 from qlease.cluster.diagnostics.doctor import collect_measurements, judge_measurements
 from qlease.cluster.diagnostics.probe import HostMeasurement, Latency
+from qlease.cluster.options import ClusterOptions
 from tests.cluster.test_planner import build_hosts, build_plan
 
 
@@ -66,6 +69,15 @@ def test_goodput_follows_the_speed_of_the_cores(config):
     )
     assert slow.estimated_goodput == pytest.approx(2 * slower.estimated_goodput, abs=2) and "CPU" in slow.goodput_limit
     assert slower.estimated_goodput == slower.goodput_by_workload["adjacent"] > slower.goodput_by_workload["service"]
+
+
+def test_one_slow_host_is_the_limit():
+    plan = plan_deployment([Host(f"host{index}") for index in range(24)], ClusterOptions(), 70_000)
+    measurements = dict.fromkeys(
+        plan.layout.list_workers(), build_measurement(1, cpu_iteration_ns=REFERENCE_ITERATION_NS)
+    )
+    measurements["worker-3"] = build_measurement(1, cpu_iteration_ns=8 * REFERENCE_ITERATION_NS)
+    assert "(worker-3)" in judge_measurements(plan, measurements, []).goodput_limit
 
 
 def test_worker_that_was_denied_real_time_priority_is_named(config):

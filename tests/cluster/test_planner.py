@@ -39,6 +39,10 @@ def load_text(tmp_path):
 
 def test_inventory_expands_ranges_and_groups(load_text):
     text = 'hosts = ["Rack[08-10].lab"]\ncores = 2\n[[groups]]\nhosts = ["big"]\nmemory_gib = 64\ncoordinator = 1'
+    assert load_text(f"speed = 0.5\n{text}\nspeed = 2")[2:] == [
+        Host("rack10.lab", 2, speed=0.5),
+        Host("big", 2, 64, 1, speed=2),
+    ]
     racks = [Host(f"rack{number}.lab", 2, 4) for number in ("08", "09", "10")]
     assert load_text(text) == [*racks, Host("big", 2, 64, 1)]
 
@@ -137,6 +141,19 @@ def test_regions_get_schedulers_when_one_would_be_the_limit(testbed, goodput, ex
     active_names = [plan.layout.rank_schedulers(region)[0] for region in range(expected)]
     assert len(plan.layout.list_schedulers()) == 3 * expected
     assert len({plan.addresses[name].host for name in active_names}) == expected
+
+
+def test_busiest_nodes_get_the_fastest_hosts_and_the_slowest_stay_unused():
+    speeds = [0.3, 1, 0.6, 1.3, 0.6] * 14
+    hosts = [host._replace(speed=speed) for host, speed in zip(build_hosts(70), speeds, strict=True)]
+    config = build_plan(hosts, goodput=35_000)
+    node_speeds = {name: speeds[int(address.host[4:])] for name, address in config.addresses.items()}
+    leaders = [config.layout.rank_ledger_replicas(shard)[0] for shard in range(config.layout.shard_count)]
+    assert {node_speeds[name] for name in ("worker-0", *leaders)} == {1.3} and min(node_speeds.values()) == 0.6
+    assert all(len(names) == 1 for names in config.group_nodes_by_host().values())
+    unaware_config = build_plan(build_hosts(70), goodput=35_000 / 0.6)
+    aware, unaware = (assess_capacity(item, hosts, 35_000).estimated_goodput for item in (config, unaware_config))
+    assert aware > 2 * unaware
 
 
 def test_plan_command_sizes_for_a_workload(tmp_path):

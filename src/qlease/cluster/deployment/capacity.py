@@ -1,6 +1,6 @@
 """The planner's verdict on a set of hosts, from `cost_model`. `qlease bench` measures instead."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Final
 
 import msgspec
@@ -61,19 +61,19 @@ def assess_capacity(
             problems.append(f"{host.name} needs {memory_gib:.1f} GiB of memory and has {host.memory_gib:g}")
     disk_sizes = {host.name: round(host.disk_gib * 2**30) for host in hosts if host.disk_gib is not None}
     problems += _list_disk_problems(config, disk_sizes)[:5]
-    core_counts = {host.name: host.core_count for host in hosts}
-    goodput, limit, busiest_host = estimate_goodput(config, traffic, core_counts)
+    hosts_by_name = {host.name: host for host in hosts}
+    goodput, limit, busiest_host = estimate_goodput(config, traffic, hosts_by_name)
     if goodput < target_goodput * 0.999:
         problems.append(f"{limit} limits goodput to {goodput:,.0f}/s")
     unused_count = len(hosts) - len(nodes_by_host)
     node_hosts = {name: address.host for name, address in config.addresses.items()}
-    failover_goodput = min(min(list_failover_limits(config.layout, traffic, node_hosts, core_counts)).goodput, goodput)
+    failover_limit = min(list_failover_limits(config.layout, traffic, node_hosts, hosts_by_name))
     disk = forecast_disk(config, disk_sizes, max(target_goodput, 1))
     return CapacityReport(
         round(target_goodput),
         round(goodput),
-        round(failover_goodput),
-        {name: round(estimate_goodput(config, item, core_counts)[0]) for name, item in TRAFFIC_BY_WORKLOAD.items()},
+        round(min(failover_limit.goodput, goodput)),
+        {name: round(estimate_goodput(config, item, hosts_by_name)[0]) for name, item in TRAFFIC_BY_WORKLOAD.items()},
         limit,
         busiest_host,
         unused_count,
@@ -82,18 +82,16 @@ def assess_capacity(
     )
 
 
-def estimate_goodput(
-    config: ClusterConfig, traffic: Traffic, core_counts: dict[str, int], speed: float = 1.0
-) -> tuple[float, str, str]:
-    """Return the peak goodput, what limits it, and the busiest host. `speed` scales the model's cores."""
+def estimate_goodput(config: ClusterConfig, traffic: Traffic, hosts: Mapping[str, Host]) -> tuple[float, str, str]:
+    """Return the peak goodput, what limits it, and the busiest host."""
     node_hosts = {name: address.host for name, address in config.addresses.items()}
-    goodput, host = min(list_host_limits(config.layout, traffic, node_hosts, core_counts))
+    goodput, host = min(list_host_limits(config.layout, traffic, node_hosts, hosts))
     link_goodput = compute_link_goodput(config.layout.testbed, traffic)
-    if link_goodput <= goodput * speed:
+    if link_goodput <= goodput:
         return link_goodput, "the links' rate", host
     names = config.group_nodes_by_host()[host]
     roles = ", ".join(names if len(names) == 1 else sorted(set(map(get_role, names))))
-    return goodput * speed, f"the CPU of {host} ({roles})", host
+    return goodput, f"the CPU of {host} ({roles})", host
 
 
 def format_goodputs(goodput_by_workload: dict[str, int]) -> str:

@@ -8,6 +8,7 @@ import collections
 from collections.abc import Iterable, Mapping
 from typing import Final, NamedTuple
 
+from qlease.cluster.deployment.inventory import Host
 from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.model.time_units import SECOND
 from qlease.protocol.layout import Layout, get_coordinator, get_role, get_worker_name
@@ -158,7 +159,7 @@ def list_host_limits(
     layout: Layout,
     traffic: Traffic,
     node_hosts: Mapping[str, str],
-    core_counts: Mapping[str, float],
+    hosts: Mapping[str, Host],
     lost_coordinator: int | None = None,
 ) -> list[HostLimit]:
     """Return the goodput at which each host is full, and each event loop, which cannot use a second core."""
@@ -167,18 +168,20 @@ def list_host_limits(
         host_costs[node_hosts[name]].append(cost)
         if get_role(name) not in POOLED_ROLES:
             limits.append(HostLimit(compute_max_goodput([cost], 1), node_hosts[name]))
-    limits += (HostLimit(compute_max_goodput(costs, core_counts[host]), host) for host, costs in host_costs.items())
-    return limits
+    limits += (
+        HostLimit(compute_max_goodput(costs, hosts[host].core_count), host) for host, costs in host_costs.items()
+    )
+    return [HostLimit(goodput * hosts[host].speed, host) for goodput, host in limits]
 
 
 def list_failover_limits(
-    layout: Layout, traffic: Traffic, node_hosts: Mapping[str, str], core_counts: Mapping[str, float]
+    layout: Layout, traffic: Traffic, node_hosts: Mapping[str, str], hosts: Mapping[str, Host]
 ) -> list[HostLimit]:
     """Return the limits of `list_host_limits` after the loss of each coordinator."""
     return [
         limit
         for lost in range(layout.coordinator_count)
-        for limit in list_host_limits(layout, traffic, node_hosts, core_counts, lost)
+        for limit in list_host_limits(layout, traffic, node_hosts, hosts, lost)
     ]
 
 

@@ -24,16 +24,21 @@ _HOST_PATTERN: Final = re.compile(rf"{_LABEL}(\.{_LABEL})*")
 CoreCount = Annotated[int, Meta(ge=1, le=4096)]
 MemorySize = Annotated[float, Meta(gt=0)]
 DiskSize = Annotated[float, Meta(gt=0, le=1e9)]
+Speed = Annotated[float, Meta(ge=0.01, le=100)]
 
 
 class Host(NamedTuple):
-    """`coordinator` reserves the host for one coordinator. `disk_gib` is the space for its data, if known."""
+    """`coordinator` reserves the host for one coordinator. `disk_gib` is the space for its data, if known.
+
+    `speed` is that of one core, relative to the cores of `cost_model`.
+    """
 
     name: str
     core_count: int = 1
     memory_gib: float = 4
     coordinator: int | None = None
     disk_gib: float | None = None
+    speed: float = 1.0
 
 
 class _HostGroup(msgspec.Struct, frozen=True):
@@ -42,6 +47,7 @@ class _HostGroup(msgspec.Struct, frozen=True):
     memory_gib: MemorySize | None = None
     disk_gib: DiskSize | None = None
     coordinator: Annotated[int, Meta(ge=0)] | None = None
+    speed: Speed | None = None
 
 
 class _InventoryFile(msgspec.Struct, frozen=True):
@@ -49,6 +55,7 @@ class _InventoryFile(msgspec.Struct, frozen=True):
     cores: CoreCount = 1
     memory_gib: MemorySize = 4
     disk_gib: DiskSize | None = None
+    speed: Speed = 1.0
     groups: tuple[_HostGroup, ...] = ()
 
 
@@ -59,7 +66,7 @@ def load_inventory(path: Path) -> list[Host]:
         core_count, memory_gib = group.cores or inventory.cores, group.memory_gib or inventory.memory_gib
         fields = (core_count, memory_gib, group.coordinator, group.disk_gib or inventory.disk_gib)
         for pattern in group.hosts:
-            hosts += (Host(name, *fields) for name in expand_host_range(pattern))
+            hosts += (Host(name, *fields, group.speed or inventory.speed) for name in expand_host_range(pattern))
             if len(hosts) > MAX_HOST_COUNT:
                 raise LimitExceededError(f"{path} lists more than {MAX_HOST_COUNT} hosts")
     for name, count in collections.Counter(host.name for host in hosts).items():

@@ -7,6 +7,7 @@ the hosts by `cost_model`. A host serves at most one coordinator, so two replica
 import collections
 import functools
 import math
+import statistics
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, Final, NamedTuple
 
@@ -72,14 +73,17 @@ def plan_deployment(
     traffic: Traffic = ONE_HOP_TRAFFIC,
 ) -> ClusterConfig:
     """Return the configuration of a deployment, without credentials. Sizes in `options` override the planner's."""
-    planner = _Planner(hosts, options, traffic)
-    _, demand, layout, groups = planner.choose_candidate(max(target_goodput, 1))
+    planner = _Planner([host._replace(speed=1.0) for host in hosts], options, traffic)
+    speed = statistics.median(host.speed for host in hosts)
+    _, demand, layout, groups = planner.choose_candidate(max(target_goodput / speed, 1))
     spare_count = _count_spares(planner.assign_hosts(layout, groups, demand), planner.core_counts)
     spare_count = options.resolve_spare_count(spare_count)
     layout = msgspec.structs.replace(layout, spare_count=spare_count, protocol_version=MAX_PROTOCOL_VERSION)
-    assignment = planner.assign_hosts(layout, groups, demand)
+    assignment = _match_speeds(
+        planner.assign_hosts(layout, groups, demand), planner.tabulate_cores(layout, demand), hosts
+    )
     pool_size = min(MAX_POOL_SIZE, *(host.core_count for group in groups for host in group))
-    limit = min(cost_model.list_host_limits(layout, ONE_HOP_TRAFFIC, assignment, planner.core_counts))
+    limit = min(cost_model.list_host_limits(layout, ONE_HOP_TRAFFIC, assignment, {host.name: host for host in hosts}))
     return ClusterConfig(
         is_local=False,
         use_tls=options.use_tls is not False,
@@ -120,7 +124,7 @@ class _Planner:
 
         Loads include the worst loss of one coordinator, so a leader's successor gets a host with room for leading.
         """
-        cores = self._tabulate_cores(layout, demand)
+        cores = self.tabulate_cores(layout, demand)
         names: dict[int | None, list[str]] = collections.defaultdict(list)
         for name in sorted(cores, key=lambda name: (get_role(name) == "spare", -_weigh_loads(cores[name]))):
             names[get_coordinator(name)].append(name)
@@ -148,7 +152,7 @@ class _Planner:
         def find_limit(limits: list[HostLimit]) -> float:
             return min([demand, *(goodput for goodput, host in limits if host not in fixed_hosts)])
 
-        arguments = (layout, self._traffic, assignment, self.core_counts)
+        arguments = (layout, self._traffic, assignment, {host.name: host for host in self._hosts})
         goodput = find_limit(cost_model.list_host_limits(*arguments))
         return goodput + FAILOVER_WEIGHT * (find_limit(cost_model.list_failover_limits(*arguments)) - goodput)
 
@@ -196,7 +200,7 @@ class _Planner:
             yield [[host for host in hosts if host.coordinator == index] for index in range(count)]
             return
         loads: dict[int | None, list[float]] = collections.defaultdict(list)
-        for name, cores in self._tabulate_cores(layout, demand).items():
+        for name, cores in self.tabulate_cores(layout, demand).items():
             loads[get_coordinator(name)].append(_weigh_loads(cores))
         coordinator_loads = [loads[index] for index in range(count)]
         spare_count = self._options.resolve_spare_count(math.ceil(layout.worker_count / WORKERS_PER_SPARE))
@@ -208,7 +212,7 @@ class _Planner:
             host_count = round(len(hosts) * (1 - sum(loads[None]) / sum(map(sum, loads.values()))))
             yield _divide_hosts(hosts, max(host_count, count), coordinator_loads)
 
-    def _tabulate_cores(self, layout: Layout, demand: float) -> dict[str, NDArray[np.float64]]:
+    def tabulate_cores(self, layout: Layout, demand: float) -> dict[str, NDArray[np.float64]]:
         """Return each node's cores at `demand`: by the coordinator that is lost, and last with none lost."""
         count, costs = layout.coordinator_count, cost_model.estimate_node_costs(layout, self._traffic)
         cores = {name: np.full(count + 1, cost.compute_cores(demand)) for name, cost in costs.items()}
@@ -231,6 +235,24 @@ def _divide_hosts(hosts: Sequence[Host], host_count: int, node_loads: list[list[
             groups[index].append(host)
             core_counts[index] += host.core_count
     return groups
+
+
+def _match_speeds(
+    assignment: Mapping[str, str], cores: Mapping[str, NDArray[np.float64]], hosts: Sequence[Host]
+) -> dict[str, str]:
+    """Exchange hosts that differ only in speed, so that the busiest are the fastest, and the slowest stay unused."""
+    loads: dict[str, Any] = collections.defaultdict(lambda: np.zeros(1))
+    for name, host_name in assignment.items():
+        loads[host_name] = loads[host_name] + cores[name]
+    equal_hosts: dict[Host, list[Host]] = collections.defaultdict(list)
+    for host in hosts:
+        equal_hosts[host._replace(name="", speed=1.0)].append(host)
+    new_names = {}
+    for members in equal_hosts.values():
+        by_load = sorted(members, key=lambda host: -_weigh_loads(loads[host.name]))
+        for old, new in zip(by_load, sorted(by_load, key=lambda host: -host.speed), strict=True):
+            new_names[old.name] = new.name
+    return {name: new_names[host_name] for name, host_name in assignment.items()}
 
 
 def _count_idle_cores(assignment: Mapping[str, str], core_counts: Mapping[str, int]) -> int:

@@ -10,6 +10,7 @@ import msgspec
 from qlease.cluster.config import ClusterConfig, list_node_names, list_replica_groups
 from qlease.cluster.deployment.capacity import estimate_goodput
 from qlease.cluster.deployment.cost_model import REFERENCE_ITERATION_NS, TRAFFIC_BY_WORKLOAD
+from qlease.cluster.deployment.inventory import Host
 from qlease.cluster.diagnostics.connectivity import Connectivity, check_connectivity
 from qlease.cluster.diagnostics.probe import HostMeasurement, MeasureHost
 from qlease.cluster.diagnostics.route_survey import RouteSurvey, WorkerTiming, derive_worker_timings, survey_routes
@@ -134,12 +135,15 @@ def _estimate_goodputs(
     config: ClusterConfig, measurements: Mapping[str, HostMeasurement], routes: RouteSurvey
 ) -> dict[str, tuple[int, str]]:
     """Return each workload's peak and its cause, by the planner's costs on the measured cores and usable links."""
-    core_counts = dict.fromkeys(config.group_nodes_by_host(), 1)
-    core_counts |= {config.addresses[name].host: measurement.core_count for name, measurement in measurements.items()}
-    speed = REFERENCE_ITERATION_NS / statistics.median(item.cpu_iteration_ns for item in measurements.values())
+    speeds = {name: REFERENCE_ITERATION_NS / item.cpu_iteration_ns for name, item in measurements.items()}
+    hosts = {host: Host(host, speed=statistics.median(speeds.values())) for host in config.group_nodes_by_host()}
+    # A host with two measurements keeps the faster.
+    for name in sorted(speeds, key=speeds.__getitem__):
+        host = config.addresses[name].host
+        hosts[host] = Host(host, measurements[name].core_count, speed=speeds[name])
     usable_share, estimates = routes.usable_link_count / routes.link_count if routes.link_count else 1, {}
     for name, traffic in TRAFFIC_BY_WORKLOAD.items():
-        goodput, limit, _ = estimate_goodput(config, traffic, core_counts, speed)
+        goodput, limit, _ = estimate_goodput(config, traffic, hosts)
         estimates[name] = round(goodput * usable_share), limit if usable_share == 1 else "the unusable links"
     return estimates
 
