@@ -69,14 +69,19 @@ class OutageMonitor:
 
 
 def has_majority(cluster: SimulatedCluster, group: list[str]) -> bool:
-    """Return whether a majority of voters could elect one of them, or all replicas could hold a unanimous election."""
-    is_reachable, healthy = cluster.simulator.is_reachable, list(filter(cluster.can_write, group))
-    if healthy == group and all(itertools.starmap(is_reachable, itertools.permutations(group, 2))):
+    """Return whether a majority of voters could elect one of them, or all replicas could hold a unanimous election.
+
+    While the members change to `group`, a replica that it no longer has counts until its removal is in the logs.
+    """
+    is_reachable, get_node = cluster.simulator.is_reachable, cluster.simulator.get_node
+    voters = (voter for name in group if (node := get_node(name)) for voter in node.replica.voters)
+    members = list(dict.fromkeys([*group, *filter(cluster.simulator.hosts.__contains__, voters)]))
+    healthy = list(filter(cluster.can_write, members))
+    if healthy == members and all(itertools.starmap(is_reachable, itertools.permutations(members, 2))):
         return True
-    logs = {name: cluster.simulator.get_node(name).replica.log for name in healthy if cluster.is_voter(name)}
-    positions = {name: (log.get_term(log.last_index), log.last_index) for name, log in logs.items()}
-    for name, position in positions.items():
-        peers = [peer for peer in logs if peer == name or (is_reachable(name, peer) and is_reachable(peer, name))]
-        if is_majority([peer for peer in peers if positions[peer] <= position], group):
+    replicas = {name: get_node(name).replica for name in healthy if cluster.is_voter(name)}
+    for name, replica in replicas.items():
+        peers = [peer for peer in replicas if peer == name or (is_reachable(name, peer) and is_reachable(peer, name))]
+        if is_majority([peer for peer in peers if replicas[peer].log.end <= replica.log.end], replica.voters):
             return True
     return False
