@@ -4,6 +4,8 @@ Clients submit Bell circuits in a closed loop, and one follows the results of lo
 that any of them has waited for a program or a result. The script fails if a program fails or has a wrong outcome, if an
 earlier result or idempotency key changes, or if the audit finds a violation.
 
+Under `.ci/with_s3_server.py`, `members` also archives its programs.
+
 Usage: python benchmarks/online_changes.py local|deployment|upgrade|members [--testbed small] [--set KEY=VALUE]
 """
 
@@ -264,6 +266,13 @@ class Deployment(Session):
         cluster = open_cluster(self.data_directory)
         cluster.wait_until_ready(cluster.layout.list_replicas())
 
+    def set_archive(self, server):
+        variables = {"ENDPOINT_URL": "endpoint", "ACCESS_KEY_ID": "accessKey", "SECRET_ACCESS_KEY": "secretKey"}
+        lines = [f"AWS_{name}={server[key]}\n" for name, key in variables.items()]
+        open_cluster(self.data_directory).directory.archive_credentials_file.write_text("".join(lines))
+        with self.connect() as client:
+            client.set_archive(f"s3://{server['bucket']}/changes", after_s=0)
+
     def restart_hosts(self):
         for host in self.supervisors:
             self.run_command("cluster", "restart", "--data-dir", self.root / host)
@@ -280,6 +289,8 @@ def change_members(root, options):
     with contextlib.closing(session := Deployment(root, hosts[:5], [*options, "--set", "trace=true"])):
         session.start_hosts()
         with session.run_load():
+            if server := os.environ.get("QLEASE_TEST_S3"):
+                session.set_archive(json.loads(server))
             session.add_hosts(dict(zip(hosts[5:7], (3, 4), strict=True)))
             session.change("resize", "--coordinators", 5, "--shards", 4)
             session.change("set", "repair_after_s=5")
@@ -302,6 +313,9 @@ def change_members(root, options):
             with session.connect() as client:
                 assert client.get_cluster_status()["counters"]["gated_creations"] > 0
             assert "falls from 2 to 1" in session.change("resize", "--coordinators", 3)
+        if server:
+            with session.connect() as client:
+                print(client.get_archive())
         keys, lost_host = session.keys[:: len(session.keys) // 20], session.find_host(2)
         expected_bodies, live_hosts = session.read_results(keys), set(session.supervisors) - {lost_host}
         session.stop_hosts()

@@ -72,6 +72,17 @@
         mode: "0640"
       when: inventory_hostname in groups['gateways']
 
+    # A repair can move replicas to any spare host.
+    - name: Copy the archive's credentials, if the plan has them
+      ansible.builtin.copy:
+        src: "{{ item }}"
+        dest: /etc/qlease/credentials/
+        owner: root
+        group: qlease
+        mode: "0640"
+      with_fileglob: "{{ playbook_dir }}/credentials/archive.env"
+      diff: false
+
     # An emptied replica of a marked group waits for a peer with data, and does not start the group empty.
     - name: Create the directory in which replicas mark their groups as founded
       ansible.builtin.file:
