@@ -69,6 +69,24 @@ Bytes per remote operation of `adjacent`, each column compressed by itself:
 Each prediction is subtracted, not assumed, so a page keeps any value. With everything else, a replica stores 36.8 bytes for `adjacent`, 39.7 to 42.1 for `mixed` and 57.5 for `pinned` (`benchmarks/stored_bytes.py`).
 Predicting a time from the last operation on either qubit would save 2 more, but decodes row by row. Leaving out gates and qubits would save 6, but every reader of a page would need the circuit.
 
+### Planes
+
+`pinned` still took 55.5 bytes. Its columns, each compressed by itself, summed to 5 bytes less than its stored pages: Zstandard uses one Huffman code for a block of 128 KiB, and a page's byte planes
+have very different statistics. Bytes per remote operation in the result and pair pages of 30 programs:
+
+| Encoding | `pinned` | `adjacent` |
+|---|---|---|
+| One block, level 1 | 46.0 | 27.5 |
+| Level 9 | 43.6 | 25.8 |
+| A block for every 4 KiB, which needs no new format | 42.0 | 24.4 |
+| A block for each plane | 39.6 | 22.9 |
+| And matches of at least 7 bytes | 39.1 | 22.5 |
+| And a radix of 200 for the lowest byte of every column | 37.0 | 22.1 |
+
+Declared delays are multiples of 10 or 50 us, so that remainder has few values. It doubles the size of the pairs' keys, so only times use it. Ordering the second qubit by gate, and a column
+for the storage time's nanoseconds, gained 1.1 more. A replica now stores 30 bytes for `adjacent`, and 45.4 and 47.2 for two seeds of `pinned`, which **still misses 45**. Births are 7.7 of those.
+Predicting them from the route's first or last birth, or from the link's previous one, was worse by 0.8 to 1.5.
+
 ## Not built
 
 | Option | Estimate | Why not |

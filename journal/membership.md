@@ -95,4 +95,4 @@ Only seed 3500 failed, which is the last row below. It passes now, and seeds 2,0
 | That host returns with its old disk | 1.40, while its processes start on the same cores |
 
 The first run paused for 3.3 and 3.5 s, each time that a sampler's host went away. A sampler's claim lasted 3 s, and that of a short program now lasts 1 s.
-With four shards, three clients and a fault campaign on the same cores, the growth paused for 3.0 s. The effect of a throttled transfer on the p99 wait is not measured.
+With four shards, three clients and a fault campaign on the same cores, the growth paused for 3.0 s. [Later trials](deployment-trials.md) found the cause.
