@@ -1,5 +1,6 @@
 """Predict the record of a run that has not happened yet, so that its sampling can be planned."""
 
+import functools
 import statistics
 
 import msgspec
@@ -30,9 +31,7 @@ def forecast_job(program: CompiledProgram, testbed: Testbed) -> SamplingJob:
     remote_operations = np.flatnonzero(operation_parts[:, 0] != operation_parts[:, 1]).astype(np.int32)
     generation_ns = 0.0
     if len(remote_operations) and testbed.links:
-        generation_ns = statistics.fmean(link.mean_generation_ns for link in testbed.links)
-        link_fidelity = statistics.fmean(link.initial_fidelity for link in testbed.links)
-        fidelity = compute_pair_fidelity([link_fidelity], generation_ns, testbed.coherence_ns) ** _MEAN_HOP_COUNT
+        generation_ns, fidelity = _estimate_typical_pair(testbed)
         job = msgspec.structs.replace(
             job,
             operation_numbers=remote_operations.tobytes(),
@@ -58,6 +57,14 @@ def forecast_job(program: CompiledProgram, testbed: Testbed) -> SamplingJob:
         is_relaxation_exact=not program.is_twirling_allowed,
         is_twirling_allowed=program.is_twirling_allowed,
     )
+
+
+@functools.lru_cache(maxsize=8)
+def _estimate_typical_pair(testbed: Testbed) -> tuple[float, float]:
+    """Return the mean generation time of a link in nanoseconds, and the fidelity of a typical route's pair."""
+    generation_ns = statistics.fmean(link.mean_generation_ns for link in testbed.links)
+    link_fidelity = statistics.fmean(link.initial_fidelity for link in testbed.links)
+    return generation_ns, compute_pair_fidelity([link_fidelity], generation_ns, testbed.coherence_ns) ** _MEAN_HOP_COUNT
 
 
 def _list_durations_ns(program: CompiledProgram, testbed: Testbed, processors: list[int], remote_ns: int) -> Integers:
