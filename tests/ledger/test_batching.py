@@ -119,3 +119,13 @@ def test_no_entry_joins_more_than_a_batch_of_local_operations(monkeypatch, grace
     job = cluster.submit(Submission('include "qelib1.inc"; qreg q[200];' + "x q;" * 100, shots=0, optimize=False))
     assert cluster.run_until_done() and (job.status.state, job.status.rollback_count) == ("completed", 0)
     assert sum(counts) == 20_000 and max(counts) <= max_count
+
+
+@pytest.mark.parametrize(("executions", "is_paced_as_idle"), [(1, True), (100, False)])
+def test_small_programs_lengthen_the_report_interval_less_than_large_ones(executions, is_paced_as_idle):
+    cluster = create_cluster(coordinator_count=1)
+    leader = cluster.simulator.get_node("ledger-0-c0")
+    for _ in range(12):
+        submit_mirror_program(cluster, (0, 1), gate_count=8, executions=executions)
+    assert cluster.simulator.wait_until(lambda: len(leader.state.live_runs) == 12, 5 * SECOND)
+    assert (leader._leases.batcher.pacing == choose_pacing(0, 0, 0)) == is_paced_as_idle

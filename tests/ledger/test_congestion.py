@@ -38,6 +38,13 @@ def test_window_closes_for_a_lasting_backlog_and_reopens_at_the_service_rate():
     assert window.byte_count is None
 
 
+def test_window_closes_at_once_for_a_backlog_that_will_last():
+    window = CongestionWindow(Testbed(build_line_testbed(2)))
+    assert not window.update_window(0, True, 0, backlog_ns=congestion.MAX_BACKLOG_NS)
+    assert window.update_window(MILLISECOND, True, 0, backlog_ns=2 * congestion.MAX_BACKLOG_NS)
+    assert not window.update_window(2 * MILLISECOND, True, 0) and window.is_closed
+
+
 def test_deferred_programs_neither_fail_nor_roll_back(monkeypatch):
     cluster = create_cluster(unavailable_timeout_s=1)
     auditor, state = SimulatedAuditor(cluster), cluster.simulator.get_node(LEADER).state

@@ -6,6 +6,7 @@ longer there too, which keeps the batching delay at a few percent of their turna
 
 import functools
 import math
+from statistics import median_low
 from typing import Final, NamedTuple
 
 from qlease.model.program import Demand
@@ -21,6 +22,9 @@ MAX_HOLD_NS: Final = MAX_REPORT_INTERVAL_NS // 2
 MAX_UNALIGNED_INTERVAL_NS: Final = 2 * MAX_REPORT_INTERVAL_NS // 3
 # Each live run adds this much to the report interval.
 INTERVAL_PER_RUN_NS: Final = 5 * MILLISECOND // 2
+# A small program waits mostly for that batching, so it counts as this share of a run, plus its operations' share.
+MIN_RUN_WEIGHT: Final = 0.25
+FULL_RUN_OPERATION_COUNT: Final = 1024
 # A leader gets at most one report in this time, unless that would exceed the longest interval.
 INTERVAL_PER_WORKER_NS: Final = MILLISECOND
 MIN_ENTRY_INTERVAL_NS: Final = 2 * MILLISECOND
@@ -60,11 +64,16 @@ class ShardPacing(NamedTuple):
 BUSIEST_PACING: Final = ShardPacing(MAX_REPORT_INTERVAL_NS, MAX_HOLD_NS, MAX_HOLD_NS + MIN_REPORT_INTERVAL_NS)
 
 
-def choose_pacing(run_count: int, worker_count: int, commit_latency_ns: int) -> ShardPacing:
+def compute_run_weight(operation_count: int) -> float:
+    """Return the share of a run that a program counts as in `choose_pacing`."""
+    return min(MIN_RUN_WEIGHT + operation_count / FULL_RUN_OPERATION_COUNT, 1)
+
+
+def choose_pacing(run_count: float, worker_count: int, commit_latency_ns: int) -> ShardPacing:
     """Return the pacing of a shard with these live runs and leased workers, and this measured latency of a batch."""
     interval_ns = max(
         MIN_REPORT_INTERVAL_NS,
-        run_count * INTERVAL_PER_RUN_NS,
+        round(run_count * INTERVAL_PER_RUN_NS),
         worker_count * INTERVAL_PER_WORKER_NS,
         4 * commit_latency_ns,
     )
@@ -134,7 +143,9 @@ def estimate_barrier_ns(testbed: Testbed, demand: Demand) -> int:
         return hosts_ns + (1 + correction_count) * max(round_trips_ns)
     pacing = choose_pacing(1, 1, 0)
     hosts_ns = pacing.report_interval_ns // 2 + pacing.hold_ns
-    return hosts_ns + max(round_trips_ns) + correction_count * min(round_trips_ns)
+    # The lease takes the longest round trip of the program's processors, which only a pinned program has yet.
+    pinned_ns = [round_trips_ns[index] for index in demand.pinned_processors or () if index < len(round_trips_ns)]
+    return hosts_ns + max(pinned_ns, default=median_low(round_trips_ns)) + correction_count * min(round_trips_ns)
 
 
 def compute_path_ns(controller_round_trip_ns: int, relay_round_trip_ns: int) -> int:

@@ -66,7 +66,13 @@ class ReportBatcher:
         is_round_complete = self.pacing == BUSIEST_PACING and end_ns > self.proposed_ns
         return min(due_ns, end_ns + ROUND_MARGIN_NS) if is_round_complete else due_ns
 
-    def update_pacing(self, run_count: int, worker_count: int) -> ShardPacing:
+    @property
+    def backlog_ns(self) -> int:
+        """The measured time to apply the reports for which the last batch had no room, or 0 before a measurement."""
+        is_measured = self.has_backlog and self.applied_bytes
+        return round(self.queue.byte_count / self._max_unapplied_bytes * MAX_UNAPPLIED_NS) if is_measured else 0
+
+    def update_pacing(self, run_count: float, worker_count: int) -> ShardPacing:
         self.queue.worker_count, self.pacing = worker_count, choose_pacing(run_count, worker_count, self._latency_ns)
         if self._environment.read_clock() < self._recovered_ns:
             self.pacing = choose_pacing(0, 0, 0)._replace(report_interval_ns=self.pacing.report_interval_ns)

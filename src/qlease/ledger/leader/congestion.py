@@ -52,12 +52,18 @@ class CongestionWindow:
             return MAX_RUN_LIMIT
         return max(int(self.byte_count / MIN_BYTES_PER_RUN), MIN_RUN_LIMIT)
 
-    def update_window(self, now_ns: int, has_backlog: bool, applied_bytes: int, is_saturated: bool = False) -> bool:
-        """Take the total of the term's applied reports. Return whether the window has just closed or opened."""
+    def update_window(
+        self, now_ns: int, has_backlog: bool, applied_bytes: int, is_saturated: bool = False, backlog_ns: int = 0
+    ) -> bool:
+        """Take the total of the term's applied reports. Return whether the window has just closed or opened.
+
+        `backlog_ns` is the time that the backlog will take. Its excess over the limit counts as already elapsed.
+        """
         was_closed, elapsed_ns, self._updated_ns = self.is_closed, now_ns - self._updated_ns, now_ns
         if has_backlog:
             self._backlog_start = self._backlog_start or (now_ns, applied_bytes)
-            self.is_closed = now_ns - self._backlog_start[0] >= self._max_backlog_ns
+            duration_ns = now_ns - self._backlog_start[0] + max(backlog_ns - self._max_backlog_ns, 0)
+            self.is_closed |= duration_ns >= self._max_backlog_ns
             return self.is_closed != was_closed
         if was_closed:
             assert self._backlog_start is not None

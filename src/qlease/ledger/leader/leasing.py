@@ -29,7 +29,7 @@ from qlease.protocol.herald_copies import HeraldStore, count_leading_heralds
 from qlease.protocol.layout import Layout, get_worker_name
 from qlease.protocol.ledger_api import WorkerStatus
 from qlease.protocol.node import Environment, Kind, encode_generation, encode_payload
-from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns
+from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns, compute_run_weight
 from qlease.protocol.report_codec import ReportHeader, read_report_header
 from qlease.protocol.reports import Grant, Heartbeat, LeaderTerm, PieceRequest
 from qlease.raft.replica import Replica
@@ -202,8 +202,10 @@ class LeaseService:
             self._load_layout()
         self._plans.scan_chunk()
         self.batcher.record_commit()
-        is_saturated = self._replica.load_grace_ns >= self._timeouts.max_grace_ns > 0
-        if self.window.update_window(now_ns, self.batcher.has_backlog, self.batcher.applied_bytes, is_saturated):
+        batcher, is_saturated = self.batcher, self._replica.load_grace_ns >= self._timeouts.max_grace_ns > 0
+        if self.window.update_window(
+            now_ns, batcher.has_backlog, batcher.applied_bytes, is_saturated, batcher.backlog_ns
+        ):
             state.changed_workers.update(self._programs_by_worker)
         if state.changed_workers:
             self._index_programs()
@@ -240,7 +242,8 @@ class LeaseService:
         programs, horizon_us = self._state.live_runs.values(), self._state.record.time_us + DEADLINE_HORIZON_NS // 1000
         deadlines = ((item.record.submitted_us, item.compiled.demand.deadline_s) for item in programs)
         is_urgent = any(time_s is not None and start_us + 1e6 * time_s < horizon_us for start_us, time_s in deadlines)
-        self.batcher.update_pacing(0 if is_urgent else len(programs), len(self._programs_by_worker))
+        run_count = 0 if is_urgent else sum(compute_run_weight(program.progress.total_count) for program in programs)
+        self.batcher.update_pacing(run_count, len(self._programs_by_worker))
 
     def _get_batch_due_ns(self) -> int:
         """Timeouts and renewals follow log time, which only an entry advances. So a batch may have no report."""
