@@ -61,6 +61,17 @@ def wait_for_results(cluster, job, timeout_ns):
         assert cluster.time_ns < deadline_ns
 
 
+def pause_worker_before_corrections(cluster, name, duration_ms):
+    """Pause `name` once a step there waits for its bits, so that they are late at any phase of the controller."""
+    simulator = cluster.simulator
+
+    def count_open_steps():
+        return len(simulator.get_node(name)._processor._executor.list_open_steps())
+
+    simulator.wait_until(count_open_steps, 100 * MILLISECOND, MILLISECOND // 10)
+    simulator.pause_node(name, duration_ms * MILLISECOND)
+
+
 def list_heralds(cluster):
     """Return the record and the simulator time of every herald in the traces."""
     records = ((decode_trace(item.encoded), item.time_ns) for item in cluster.traces)

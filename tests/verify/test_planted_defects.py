@@ -12,6 +12,7 @@ from tests.verify import defects
 from tests.verify.harness import (
     WAITING_SETTINGS,
     create_cluster,
+    pause_worker_before_corrections,
     submit_mirror_program,
     wait_for_results,
     write_data_directory,
@@ -72,7 +73,7 @@ def duplicate_messages(cluster):
 
 def pause_workers_beyond_lookahead(cluster):
     for _ in range(5):
-        cluster.simulator.pause_node("worker-0", 90 * MILLISECOND)
+        pause_worker_before_corrections(cluster, "worker-0", 90)
         cluster.simulator.run_for(150 * MILLISECOND)
 
 

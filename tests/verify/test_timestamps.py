@@ -7,7 +7,13 @@ from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.node import Kind
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify import defects
-from tests.verify.harness import WAITING_SETTINGS, create_cluster, submit_mirror_program, wait_for_results
+from tests.verify.harness import (
+    WAITING_SETTINGS,
+    create_cluster,
+    pause_worker_before_corrections,
+    submit_mirror_program,
+    wait_for_results,
+)
 
 
 def delay_grants(cluster, worker, delay_ns):
@@ -60,9 +66,11 @@ def test_late_use_stays_visible_when_a_processor_understates_the_age(
     auditor, job = SimulatedAuditor(cluster), submit_mirror_program(cluster, gate_count=gate_count)
     wait_for_results(cluster, job, 5 * SECOND)
     for _ in range(5):
-        for name in cluster.simulator.hosts:
-            if name.startswith(paused):
+        if paused == "relay":
+            for name in cluster.layout.list_relays():
                 cluster.simulator.pause_node(name, pause_ms * MILLISECOND)
+        else:
+            pause_worker_before_corrections(cluster, paused, pause_ms)
         cluster.simulator.run_for(150 * MILLISECOND)
     assert auditor.audit_after_recovery().violation_counts["P2"]
     expiries = {pair.id: pair.expires_at for pair in cluster.read_pairs(job)}

@@ -40,6 +40,9 @@ class Pacing:
 
     def __init__(self, testbed: Testbed, settings: Settings) -> None:
         self.min_tick_ns = round(settings.worker_tick_us * MICROSECOND)
+        # A bit is due a declared trip after its measurement, so the holds within the shortest trip need no lead.
+        min_trip_ns = 2 * min(processor.one_way_delay_ns for processor in testbed.processors)
+        self._hidden_hold_ns = min(_HOLD_COUNT * self.min_tick_ns, min_trip_ns)
         self._min_lookahead_ns = compute_min_lookahead_ns(testbed, settings)
         self.max_lookahead_ns = max(compute_max_lookahead_ns(testbed, settings), self._min_lookahead_ns)
         self.stall_ns = self._earlier_stall_ns = 0
@@ -57,13 +60,19 @@ class Pacing:
         )
         self.stall_ns = int(kept_share * self.stall_ns)
         self._load += (1 - kept_share) * (herald_count * SECOND / elapsed_ns / FULL_LOAD_HERALD_RATE - self._load)
-        lead_ns = path_ns + _HOLD_COUNT * self.min_tick_ns + min(self.stall_ns, MAX_LEAD_STALL_NS)
+        lead_ns = (
+            path_ns + _HOLD_COUNT * self.min_tick_ns - self._hidden_hold_ns + min(self.stall_ns, MAX_LEAD_STALL_NS)
+        )
         self.lead_ns = min(lead_ns, self.max_lookahead_ns - MIN_BUFFER_NS)
         loaded_ns = round(min(self._load, 1) * (LOADED_LOOKAHEAD_NS + self._earlier_stall_ns))
-        needed_ns = max(self._min_lookahead_ns, loaded_ns, 2 * self.lead_ns + self.stall_ns)
+        needed_ns = max(self._min_lookahead_ns, loaded_ns, 2 * (self.lead_ns + self._hidden_hold_ns) + self.stall_ns)
         self.lookahead_ns = min(needed_ns, self.max_lookahead_ns)
         self.pause_lead_ns = max(self.lead_ns, min(loaded_ns, self.lookahead_ns) // 2)
         self.tick_ns = (self.lookahead_ns - self.lead_ns) // TICKS_PER_BUFFER
+
+    def lengthen_tick(self) -> None:
+        """After `update_durations` on a host that never stalls: compute the whole buffer in one turn."""
+        self.tick_ns = max(self.tick_ns, self.lookahead_ns - self.pause_lead_ns - 2 * self.min_tick_ns)
 
     def precede_regions(self, lead_ns: int) -> None:
         """After `update_durations` on the backbone: announce each period `lead_ns` ahead, before a region needs it."""

@@ -1,10 +1,11 @@
 """A worker's exchange with one ledger shard: grants come in, reports and heartbeats go out."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from itertools import islice
 from typing import NamedTuple
 
+from qlease.devices.coordinator_delay import CoordinatorDelay
 from qlease.devices.open_report import OpenReport
 from qlease.devices.plan_fetcher import PlanFetcher
 from qlease.devices.timeline import Timeline
@@ -35,9 +36,9 @@ class _SealedReport(NamedTuple):
 
 
 class ShardSession:
-    """Devices append to `report`. It is sent `delay_ns` after it is sealed, and resent until it has committed.
+    """Devices append to `report`. It is sent after its `CoordinatorDelay`, and resent until it has committed.
 
-    A device that computes ahead of the clock raises `latest_ns` to the times in its rows, and the delay starts there.
+    A device raises `latest_ns` to the times in its rows, which may be ahead of the clock. The delay starts there.
 
     The session seals reports on its own timer, at the interval that the shard's last grant asked for.
     `replicas` are in the order in which they campaign.
@@ -50,14 +51,17 @@ class ShardSession:
         worker: int,
         incarnation: int,
         replicas: list[str],
-        delay_ns: int,
+        processor_delays_ns: Mapping[int, int],
         election_timeout_ns: int,
         get_status: Callable[[], WorkerStatus],
     ) -> None:
         self._environment = environment
         self._timeline = timeline
         self._replicas = replicas
-        self._delay_ns = delay_ns
+        self._delay = CoordinatorDelay(processor_delays_ns)
+        self._grant_delay_ns = self._report_delay_ns = 0
+        # When the last grant applies, and its declared arrival and that of the last sealed report. None decreases.
+        self.grant_due_ns = self.grant_arrival_ns = self._report_arrival_ns = timeline.now_ns
         self._election_timeout_ns = election_timeout_ns
         self._set_report_interval(MAX_REPORT_INTERVAL_NS)
         self._is_timer_scheduled = self._is_granted = False
@@ -137,6 +141,10 @@ class ShardSession:
                 self._resend_ns = now_ns + self._resend_timeout_ns
         if is_new_leader:
             self._resend_reports()
+        if is_addressee:
+            self._grant_delay_ns = delay_ns = self._delay.update_runs(grant)
+            self._report_delay_ns = max(delay_ns, self._report_delay_ns if self.report != self._empty_report else 0)
+            self.grant_arrival_ns = max(self.grant_arrival_ns, now_ns + delay_ns)
         return is_addressee
 
     def complete_plans(self, grant: Grant) -> dict[int, RunPlan]:
@@ -162,11 +170,14 @@ class ShardSession:
         report = self.report
         if report != self._empty_report:
             self.report = OpenReport(report.worker, report.incarnation)
-            self.latest_ns = max(self.latest_ns, self._timeline.now_ns)
+            if report.faulted_runs or report.stopped_runs:
+                self.latest_ns = max(self.latest_ns, self._timeline.now_ns)
+            self._report_arrival_ns = max(self._report_arrival_ns, self.latest_ns + self._report_delay_ns)
+            self._report_delay_ns = self._grant_delay_ns
             for part in report.split_into_parts():
-                self.latest_ns += 1
+                self._report_arrival_ns += 1
                 self._sealed.append(_SealedReport(part, self._number_report(part), part.find_first_birth_us()))
-                self._timeline.schedule(self.latest_ns + self._delay_ns, self._send_sealed_report, self.latest_ns)
+                self._timeline.schedule(self._report_arrival_ns, self._send_sealed_report, self.latest_ns)
 
     def broadcast_reports(self) -> None:
         """Send the unacknowledged reports to every replica, because any may lead by now."""

@@ -83,7 +83,10 @@ class Worker:
         environment, layout, trace = self._environment, self._layout, self._trace
         self._incarnation = environment.random.getrandbits(62) + 1
         testbed = Testbed(layout.testbed)
-        self._max_turn_ns = compute_timeouts(testbed, layout.settings).sweep_ns
+        timeouts = compute_timeouts(testbed, layout.settings)
+        self._max_turn_ns, self._max_deferral_ns = timeouts.sweep_ns, timeouts.lease_ns
+        # By run with deferred messages, since when it has lacked a lease.
+        self._deferral_times_ns: dict[int, int] = {}
         self._timeline = timeline = Timeline(environment.read_clock)
         self._clock = clock = NetworkClock(timeline)
         self._relay = relay = RelayClient(environment, timeline, clock, layout, (self._index, self._incarnation))
@@ -96,9 +99,8 @@ class Worker:
         self._parent = layout.parent_workers.get(self._index, self._index)
         peers = {self._parent, *(worker for worker, parent in layout.parent_workers.items() if parent == self._index)}
         self._channels = {peer: self._build_channel(peer) for peer in sorted(peers - {self._index})}
-        # One batch serves all devices here, so it takes the longest of their declared coordinator delays.
-        specs = testbed.processors if self._controller else [testbed.processors[index] for index in processors]
-        self._coordinator_delay_ns = max((spec.one_way_delay_ns for spec in specs), default=0)
+        served = range(len(testbed.processors)) if self._controller else processors
+        self._processor_delays_ns = {index: testbed.processors[index].one_way_delay_ns for index in served}
         self._timer_due_ns = self._window_start_ns = self._paced_ns = timeline.now_ns
         self._turn_start_ns: int | None = None
         self._faulted_sessions: dict[ShardSession, None] = {}
@@ -282,16 +284,18 @@ class Worker:
                 self._index,
                 self._incarnation,
                 self._layout.rank_ledger_replicas(shard),
-                self._coordinator_delay_ns,
+                self._processor_delays_ns,
                 round(self._layout.settings.election_timeout_ms * MILLISECOND),
                 self.get_status,
             )
         if session.accept_grant(sender, grant):
             self._host.copier.release_copies(shard, grant.neighbor_herald_counts)
-            timeline.schedule(timeline.now_ns + self._coordinator_delay_ns, self._apply_grant, (session, grant))
+            # The controller computes a lead before the clock, so the grant takes effect at its declared arrival.
+            session.grant_due_ns = max(session.grant_due_ns, session.grant_arrival_ns - self._host.pacing.lead_ns)
+            timeline.schedule(session.grant_due_ns, self._apply_grant, (session, grant, session.grant_arrival_ns))
 
-    def _apply_grant(self, item: tuple[ShardSession, Grant]) -> None:
-        session, grant = item
+    def _apply_grant(self, item: tuple[ShardSession, Grant, int]) -> None:
+        session, grant, arrival_ns = item
         host = self._host
         self._clock.read_clock()
         plans = session.complete_plans(grant)
@@ -305,19 +309,17 @@ class Worker:
         session.expires_ns = max(session.expires_ns, grant.expires_ns)
         for lease in grant.leases:
             if lease.run in plans and lease.run in session.missing_runs and self._shutdown_runs is None:
-                self._start_run(plans[lease.run], lease, session)
+                self._start_run(plans[lease.run], lease, session, arrival_ns + self._clock.offset_ns)
             elif (run := host.runs.get(lease.run)) is not None and lease != run.lease:
                 run.lease = lease
                 if self._controller:
                     self._controller.apply_lease(run)
         if self._controller:
             self._controller.resume_runs()
-        for number in [number for number in host.deferred if host.is_run_over(number)]:
-            del host.deferred[number]
         if self._is_idle and leased_runs:
             self._schedule_timers(is_idle=False)
 
-    def _start_run(self, plan: RunPlan, lease: Lease, session: ShardSession) -> None:
+    def _start_run(self, plan: RunPlan, lease: Lease, session: ShardSession, earliest_ns: int) -> None:
         host = self._host
         session.missing_runs.remove(plan.run)
         run = host.runs[plan.run] = Run(self._layout, plan, lease, session)
@@ -326,7 +328,7 @@ class Worker:
         if self._processor:
             self._processor.start_run(run, plan)
             self._relay.open_paths({self._layout.processor_workers[index] for index in plan.placement.processors})
-            self._send_message(self._parent, RunReady(run.number))
+            self._send_message(self._parent, RunReady(run.number, earliest_ns))
         for action in host.deferred.pop(plan.run, ()):
             action()
 
@@ -350,6 +352,7 @@ class Worker:
         self._clock.read_clock()
         now_ns = self._timeline.now_ns
         self._update_pacing(now_ns - due_ns)
+        self._drop_deferred_messages(now_ns)
         if now_ns - self._window_start_ns >= LOAD_WINDOW_NS:
             self._busy_fraction = self._busy_ns / (now_ns - self._window_start_ns)
             self._busy_ns, self._window_start_ns = 0, now_ns
@@ -365,6 +368,17 @@ class Worker:
             session.run_timers()
         self._relay.run_timers(is_idle=not sessions)
         self._schedule_timers(is_idle=not sessions)
+
+    def _drop_deferred_messages(self, now_ns: int) -> None:
+        """A run whose lease is overdue is rolled back or lost. After a forced recovery, another may get its number."""
+        host, times_ns = self._host, self._deferral_times_ns
+        leased_runs = {run for session in host.sessions.values() for run in session.missing_runs}
+        self._deferral_times_ns = times_ns = {
+            run: times_ns.get(run, now_ns) for run in host.deferred.keys() - leased_runs
+        }
+        for run, time_ns in times_ns.items():
+            if host.is_run_over(run) or now_ns - time_ns > self._max_deferral_ns:
+                del host.deferred[run]
 
     def _update_pacing(self, timer_delay_ns: int) -> None:
         """Follow the stalls, the slowest path and the load, and sample how long the controller has paused."""

@@ -36,7 +36,7 @@ def forecast_program(
     plan = replace(plan, options=demand.options, pair_noise=demand.pair_noise or extract_pair_noise(testbed))
     run = load_plan(testbed, settings, plan)
     run = run._replace(inputs=list_first_inputs(run.rows, run.edges), execution_path_ns=int(run.rows["path_ns"].max()))
-    cycle = build_lease_cycle(testbed, settings, costs.commit_ns)
+    cycle = build_lease_cycle(testbed, settings, estimate.placement.collect_processors(), costs.commit_ns)
     forecast = forecast_run(testbed, settings, run, cycle if demand.barrier_ns else None)
     # Each full lease window waits for its first report, which has up to one period of its operations, and the commit.
     window_count = (demand.operation_count - 1) // compute_lease_window(settings, 1)
