@@ -10,7 +10,7 @@ from qlease.model.batch import derive_member_id
 from qlease.model.errors import OverloadedError, UnavailableError
 from qlease.model.program import derive_program_id
 from qlease.protocol.catalog_api import AdmitBatch, AdmitProgram, RenewAdmissions
-from qlease.protocol.ledger_api import CreateProgram, GetProgram
+from qlease.protocol.ledger_api import CreateProgram, GetProgram, PlaceProgram
 from tests.gateway.harness import assert_error, wait_until
 
 SOURCE = 'OPENQASM 3; include "stdgates.inc"; input float a; qubit[2] q; rx(a) q[0]; cx q[0], q[1];'
@@ -74,6 +74,17 @@ def test_batch_is_admitted_or_refused_in_one_request(gateway, cluster):
     assert [member.program_id for member in request.members] == MEMBER_IDS and not cluster.programs
     assert [member.demand_index for member in request.members] == [0, 0, 0, 1]
     assert all(member.memory_bytes for member in request.members)
+
+
+def test_first_program_gets_its_placement_together_with_the_others(gateway, cluster):
+    async def admit_batch(request, replicas):
+        return [PlaceProgram(member.program_id, 1, None) for member in request.members]
+
+    cluster._admit_batch = admit_batch
+    assert submit_batch(gateway).status_code == 201
+    first, *later = cluster.list_requests(CreateProgram)
+    assert (first.program_id, first.first_placement) == (BATCH_ID, None)
+    assert sorted(request.first_placement.program_id for request in later) == sorted(MEMBER_IDS)
 
 
 def test_retry_creates_the_missing_programs_and_is_never_refused(gateway, cluster):
@@ -175,14 +186,15 @@ def test_stream_limit_never_reports_an_accepted_batch_as_refused(start_gateway):
     assert_error(gateway.alice.post(f"{BATCH_PATH}/cancel"), 503, "unavailable", "may be cancelled")
 
 
-def test_long_poll_waits_for_one_program_at_a_time(gateway, cluster, executor):
+def test_long_poll_waits_for_few_programs_at_a_time(gateway, cluster, executor, monkeypatch):
     def list_polled_ids():
         return [request.program_id for request in cluster.list_requests(GetProgram) if request.wait_ms]
 
+    monkeypatch.setattr("qlease.gateway.routes.batch_routes.MAX_AWAITED_COUNT", 2)
     submit_batch(gateway)
     poll = executor.submit(gateway.alice.get, BATCH_PATH, params={"wait_s": 20})
     wait_until(lambda: len(list_polled_ids()) >= 8)
-    assert len(set(list_polled_ids())) == 1
+    assert len(set(list_polled_ids())) == 2
     complete_programs(cluster)
     assert len(poll.result().json()["counts"]) == 7
 

@@ -2,6 +2,8 @@
 
 from types import NoneType
 
+import pytest
+
 from qlease.compiler.pipeline import compile_submission
 from qlease.ledger.service import MAX_COMMAND_BYTES
 from qlease.model.errors import ConflictError
@@ -40,6 +42,17 @@ def test_program_runs_without_a_request_from_the_catalog():
 def test_placement_of_a_conflicting_creation_is_ignored():
     responses, status = create_programs((b"first", None), (b"second", PLACEMENT))
     assert isinstance(responses[1], ConflictError) and status.state == "queued"
+
+
+@pytest.mark.parametrize(("partition", "expected_state"), [((0, 1), "completed"), ((1, 0), "queued")])
+def test_repeated_creation_places_only_the_same_compilation(partition, expected_state):
+    cluster = create_cluster(build_line_testbed(2), coordinator_count=1)
+    cluster.wait_until_ready()
+    cluster.crash_node(cluster.groups[0][0])
+    for parts, placement in (((0, 1), None), (partition, PLACEMENT)):
+        program = encode_program(compile_submission(Submission("qreg q[2]; cx q[0],q[1];", parts), cluster.testbed))
+        cluster.call(cluster.groups[1], api.CreateProgram("0a", "user", b"digest", program, placement), ProgramStatus)
+    assert cluster.call(cluster.groups[1], api.GetProgram("0a", None, 1000), ProgramStatus).state == expected_state
 
 
 def test_later_placement_may_be_as_long_as_the_first():

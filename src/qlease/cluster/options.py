@@ -146,13 +146,13 @@ def build_local_config(options: ClusterOptions, core_count: int) -> ClusterConfi
         # A supervisor restarts a worker sooner than a spare could adopt it.
         spare_count=options.resolve_spare_count(int(options.restart is False)),
     )
-    pool_size = 1 if options.is_embedded or core_count < 8 else 2
     return ClusterConfig(
         is_local=True,
         use_tls=bool(options.use_tls),
         admin_token_hash=b"",
-        compiler_process_count=options.compiler_process_count or (3 if core_count >= 16 else pool_size),
-        sampler_process_count=options.sampler_process_count or pool_size,
+        # One user gets all but one of the compilers of a gateway.
+        compiler_process_count=options.compiler_process_count or (3 if core_count >= 4 else 1),
+        sampler_process_count=options.sampler_process_count or (1 if options.is_embedded or core_count < 8 else 2),
         layout=layout,
         addresses={},
     )

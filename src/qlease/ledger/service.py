@@ -459,13 +459,18 @@ class LedgerService(ReplicatedService):
     def _create_program(self, request: api.CreateProgram, reply: Reply) -> None:
         get_status = partial(self.queries.get_status, request.program_id, None, request.digest)
         try:
-            self.queries.find_program(request.program_id, None, request.digest)
+            program = self.queries.find_program(request.program_id, None, request.digest)
         except NotFoundError:
             command = commands.Create(request, self.state.record.closed_count, self.state.layout.shard_count, True)
             self._commit_then_answer(command, reply, get_status)
         except QleaseError as error:
             reply.fail(error)
         else:
+            # A placement fits only the compilation that it was made for.
+            if isinstance(program, Program) and isinstance(request.program, PackedBlob):
+                is_unplaced_copy = not program.record.placement_version and program.packed.blob == request.program.blob
+                if is_unplaced_copy and request.first_placement is not None:
+                    self.replica.propose(encode_command(request.first_placement))
             self.read(reply, get_status)
 
     def _abandon_program(self, request: api.AbandonProgram, reply: Reply) -> None:

@@ -91,7 +91,7 @@ class CreateProgram(LedgerRequest, frozen=True, omit_defaults=True):
 
     `program` is the last batch of its blob, after a `WriteBlob` for each other one. In logs of formats 1 and 2 it is
     the whole program as bytes.
-    `first_placement` is the catalog's response to the admission. It applies only if this request creates the program.
+    `first_placement` is the catalog's response to the admission. It applies only to an unplaced copy of `program`.
     `seen_refusal_us` is the `StoredRefusal.time_us` that the submission is known to follow. The ID of a deleted program
     is a conflict. `weight` is the user's. `testbed_version` is the one for which the program was compiled.
     """

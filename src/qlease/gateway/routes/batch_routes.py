@@ -31,6 +31,8 @@ from qlease.model.program import FINAL_STATES, ProgramStatus
 from qlease.protocol.ledger_api import AbandonProgram, CancelProgram, DeleteProgram, GetProgram, HasTombstone
 
 _COUNTS_OUTPUT = "point_counts"
+# A wait for a batch holds a long poll for at most this many of its programs.
+MAX_AWAITED_COUNT = 4
 
 
 async def submit_batch(call: Call) -> web.StreamResponse:
@@ -50,8 +52,9 @@ async def get_batch(call: Call) -> web.StreamResponse:
         while time.monotonic() < deadline and (
             open_ids := members.list_unfinished_ids() + members.list_uncreated_ids()
         ):
-            # On average half of the others end before a random one, so each program is read only a few times in all.
-            await _wait_for_member(call, members, random.choice(open_ids), deadline)
+            # Most of the others end before a few random ones, so each program is read only a few times in all.
+            awaited_ids = random.sample(open_ids, min(len(open_ids), MAX_AWAITED_COUNT))
+            await asyncio.gather(*(_wait_for_member(call, members, member_id, deadline) for member_id in awaited_ids))
             await _fetch_members(call, members, members.list_unfinished_ids() + members.list_uncreated_ids())
     await call.revalidate()
     return await _send_batch(call, members)

@@ -21,6 +21,7 @@ from qlease.gateway.submission.refusals import convert_refusal, offer_retry_key
 from qlease.model.batch import MAX_PROGRAMS, derive_member_id, list_member_ids
 from qlease.model.errors import ConflictError, OverloadedError, UnavailableError
 from qlease.model.program import ProgramStatus
+from qlease.protocol.blobs import MAX_BATCH_COST
 from qlease.protocol.ledger_api import HasTombstone
 
 T = TypeVar("T")
@@ -65,15 +66,20 @@ class BatchSubmitter:
     async def _create_batch(self, attempts: list[SubmissionAttempt], compiled: list[CompileResponse]) -> BatchMembers:
         submitter, attempt = self._submitter, attempts[0]
         admission = await submitter.admit_batch(attempts, compiled)
+        # A controller computes ahead, so a run that starts just before the others delays them by up to its length.
+        # A small first program is therefore stored without its placement, and sent again with the others.
+        is_deferred = len(compiled) > 1 and compiled[0].program.cost <= MAX_BATCH_COST
+        first_admission = admission._replace(placements={}) if is_deferred else admission
         async with submitter.hold_admissions(attempts):
-            first_program = await submitter.create_program(attempt, compiled[0].program, admission, is_first=True)
+            first_program = await submitter.create_program(attempt, compiled[0].program, first_admission, is_first=True)
             if len(list_member_ids(first_program)) != len(compiled):
                 raise UnavailableError("another request with this key has divided the batch differently")
             members = BatchMembers([item.program_id for item in attempts], {first_program.id: first_program})
             with convert_refusal(_PARTLY_STORED):
-                programs = (item.program for item in compiled[1:])
-                creations = map(submitter.create_program, attempts[1:], programs, repeat(admission))
-                await self._collect_members(members, attempts[1:], creations)
+                start = 0 if is_deferred and first_program.id in admission.placements else 1
+                programs = (item.program for item in compiled[start:])
+                creations = map(submitter.create_program, attempts[start:], programs, repeat(admission))
+                await self._collect_members(members, attempts[start:], creations)
                 if members.deleted_ids:
                     await self._refresh_first_program(members, attempt)
         return members

@@ -181,8 +181,10 @@ class Submitter:
     ) -> list[CompileResponse]:
         """With `is_accepted`, the batch has `max_program_count` programs, and has passed the memory limit."""
         user, body = request.identity.user, request.body
-        await self._backend.call_catalog(CheckAdmission(user.name), NoneType)
-        max_memory_bytes = None if is_accepted else await self._backend.call_catalog(GetMemoryLimit(), int | None)
+        _, max_memory_bytes = await asyncio.gather(
+            self._backend.call_catalog(CheckAdmission(user.name), NoneType),
+            asyncio.sleep(0) if is_accepted else self._backend.call_catalog(GetMemoryLimit(), int | None),
+        )
         async with self._queue.hold_slot(user, len(body)):
             payload = await self._encode_request(body, request.layout, max_program_count, max_memory_bytes, is_accepted)
             return msgspec.msgpack.decode(await self._run_compiler(payload), type=list[CompileResponse])
