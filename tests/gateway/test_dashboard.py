@@ -93,6 +93,20 @@ def test_panels_follow_the_cluster(gateway, page):
     expect(page.locator("#banner")).to_be_hidden()
 
 
+def test_healthy_page_refreshes_with_one_request(gateway, page):
+    gateway.cluster.add_program(PROGRAM_ID, state="running", acknowledged_operation_count=4)
+    page.goto(f"{gateway.url}/#token=alice-token")
+    with page.expect_response(re.compile(r"/v1/dashboard\?tag=\w")):
+        expect(page.locator("#programs")).to_contain_text("40%")
+    page.route(re.compile("/statusz|/v1/cluster|/v1/programs"), lambda route: None)
+    gateway.cluster.update_program(PROGRAM_ID, state="completed", acknowledged_operation_count=10)
+    first_link, *other_links = gateway.cluster.status.links
+    update_status(gateway, goodput=123.0, links=[msgspec.structs.replace(first_link, herald_rate=250.0), *other_links])
+    expect(page.locator("#programs")).to_contain_text("completed")
+    expect(page.locator("#indicators")).to_contain_text("123/s")
+    expect(page.locator(".link").first).to_contain_text("250 of 500 pairs/s")
+
+
 def test_users_text_stays_text(gateway, page):
     gateway.cluster.add_program(PROGRAM_ID, MARKUP, name=MARKUP, state="failed", error=MARKUP)
     update_status(

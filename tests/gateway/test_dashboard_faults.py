@@ -210,7 +210,7 @@ def test_counts_are_ranked_once(gateway, page):
     expect(page.locator("#details")).to_contain_text("of 4,096 outcomes")
     first_count = page.evaluate("sortCount")
     for _ in range(3):
-        page.wait_for_event("request", lambda request: request.url.endswith("/statusz"))
+        page.wait_for_event("request", lambda request: "/v1/dashboard" in request.url)
     assert page.evaluate("sortCount") == first_count > 0
 
 

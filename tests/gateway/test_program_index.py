@@ -36,8 +36,8 @@ class IndexingGateway(AsyncRequestClient):
         self.request_counts[type(request)] += 1
         return await super().call(replicas, request, response_type, timeout_s=timeout_s)
 
-    async def find_programs(self, request):
-        rows = await self.index.find_programs(request)
+    async def find_programs(self, request, is_background=False):
+        rows = await self.index.find_programs(request, is_background)
         return None if rows is None else [msgspec.json.decode(row, type=ProgramStatus) for row in rows]
 
     async def list_programs(self, user):
@@ -143,6 +143,21 @@ def test_requests_to_shards_do_not_grow_with_the_dashboards(cluster):
     assert all(listed and {item.user for item in listed} == {USERS[index % 3]} for index, listed in enumerate(listings))
     assert gateway.request_counts[ListPrograms] == 2 * len(USERS)
     assert gateway.request_counts[ListChanges] < 2 * 20
+
+
+def test_background_listings_share_fewer_rounds_and_delay_no_other_listing(cluster):
+    gateway, request = get_gateway(cluster), ListPrograms("alice", LIMIT)
+
+    async def measure_listing_s(delay_s, is_background):
+        await asyncio.sleep(delay_s)
+        start_s = gateway.loop.time()
+        await gateway.find_programs(request, is_background)
+        return gateway.loop.time() - start_s
+
+    listings = [measure_listing_s(index / 50, True) for index in range(250)]
+    *background_s, foreground_s = run_tasks(cluster, [*listings, measure_listing_s(3.4, False)])
+    assert foreground_s < 0.3 and max(background_s) < 1.3
+    assert gateway.request_counts[ListChanges] < 2 * 8
 
 
 def test_slow_shard_delays_the_listings_and_gets_no_more_requests(cluster):

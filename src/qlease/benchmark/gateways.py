@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from typing import NamedTuple, TypeVar
 
@@ -37,6 +37,7 @@ class Endpoint(msgspec.Struct, frozen=True):
 class Download(NamedTuple):
     byte_count: int
     line_count: int
+    headers: Mapping[str, str]
 
 
 class GatewayGroup:
@@ -91,7 +92,7 @@ class GatewayGroup:
                 async for chunk in response.content.iter_any():
                     byte_count, line_count = byte_count + len(chunk), line_count + chunk.count(b"\n")
                 if response.ok:
-                    return Download(byte_count, line_count)
+                    return Download(byte_count, line_count, response.headers)
         return None
 
     async def probe_gateway(self, session: aiohttp.ClientSession, url: str) -> None:

@@ -30,7 +30,9 @@ logger = logging.getLogger(__name__)
 
 
 class ReadNodeHealth(msgspec.Struct, frozen=True, tag=True):
-    """-> bytes, the JSON object of `/statusz` without the gateway's own fields."""
+    """-> bytes, the JSON object of `/statusz` without the gateway's own fields. `max_age_s` allows an older one."""
+
+    max_age_s: float | None = None
 
 
 class ReadSummary(msgspec.Struct, frozen=True, tag=True):
@@ -38,12 +40,14 @@ class ReadSummary(msgspec.Struct, frozen=True, tag=True):
 
     user: str | None
     has_replicas: bool
+    max_age_s: float | None = None
 
 
 class ReadListing(msgspec.Struct, frozen=True, tag=True):
     """-> list[bytes] | None, as `ProgramIndex.find_programs`."""
 
     request: ListPrograms
+    is_background: bool = False
 
 
 class Ping(msgspec.Struct, frozen=True, tag=True):

@@ -15,6 +15,7 @@ from qlease.gateway.middleware.responses import build_error_response
 from qlease.gateway.routes import (
     batch_routes,
     cluster_routes,
+    dashboard_routes,
     pair_routes,
     program_routes,
     storage_routes,
@@ -43,6 +44,7 @@ ROUTES = [
     *user_routes.ROUTES,
     *testbed_routes.ROUTES,
     *cluster_routes.ROUTES,
+    *dashboard_routes.ROUTES,
     *storage_routes.ROUTES,
 ]
 

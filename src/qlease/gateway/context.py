@@ -22,6 +22,7 @@ from qlease.gateway.middleware.turns import ContentCache, TurnQueue
 from qlease.gateway.monitoring.health import HealthMonitor
 from qlease.gateway.monitoring.metrics import GatewayMetrics
 from qlease.gateway.monitoring.nodes import NodeMonitor
+from qlease.gateway.monitoring.poll_interval import PollInterval
 from qlease.gateway.monitoring.steps import StepCollector
 from qlease.gateway.monitoring.summary import SummaryEncoder
 from qlease.gateway.options import GatewayOptions
@@ -64,7 +65,7 @@ class Gateway:
         self.health = HealthMonitor(self.backend)
         self.lister = ProgramLister(self.backend, self.health)
         self.program_index = ProgramIndex(self.backend, self.lister)
-        self.summaries = SummaryEncoder()
+        self.summaries, self.poll_interval = SummaryEncoder(), PollInterval()
         self.aggregators = AggregatorClient(options.node_name, self.backend, self.answer_read)
         self.steps = StepCollector(layout, options.probe_client)
         self.rate_limiter = RateLimiter(limits.requests_per_second, limits.request_burst)
@@ -89,16 +90,16 @@ class Gateway:
 
     async def answer_read(self, request: AggregatedRead) -> object:
         match request:
-            case ReadNodeHealth():
-                return await self.nodes.encoded_health.get_value()
-            case ReadSummary(user, has_replicas):
-                status = self.health.cluster_status.get_value()
+            case ReadNodeHealth(max_age_s):
+                return await self.nodes.encoded_health.get_value(max_age_s)
+            case ReadSummary(user, has_replicas, max_age_s):
+                status = self.health.cluster_status.get_value(max_age_s)
                 if not has_replicas:
                     return self.summaries.encode_summary(await status, [], [], user)
                 parts = await asyncio.gather(status, self.health.replicas.get_value(), self.nodes.services.get_value())
                 return self.summaries.encode_summary(*parts, user)
-            case ReadListing(listing):
-                return await self.program_index.find_programs(listing)
+            case ReadListing(listing, is_background):
+                return await self.program_index.find_programs(listing, is_background)
         return None
 
     def encode_own_fields(self) -> bytes:

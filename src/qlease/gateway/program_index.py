@@ -24,6 +24,8 @@ MIN_LISTING_RATE = 8
 # Rounds are this far apart for each listing of the last second, up to the maximum.
 ROUND_INTERVAL_PER_LISTING_S = 0.004
 MAX_ROUND_INTERVAL_S = 0.25
+# A round for which only dashboards in the background wait is this long after the last.
+BACKGROUND_ROUND_INTERVAL_S = 1.0
 # The index serves a `limit` of up to the first value. It keeps the second, so that a few deletions need no new listing.
 MAX_INDEXED_LIMIT = 128
 USER_CAPACITY = 160
@@ -115,10 +117,11 @@ class ProgramIndex:
         self._cursors: list[ListingCursor] = []
         self._arrival_times: deque[float] = deque()
         self._next_round: _Round | None = None
+        self._is_round_urgent = False
         self._runner: asyncio.Task[None] | None = None
         self._suspended_until = self._sent_at = float("-inf")
 
-    async def find_programs(self, request: ListPrograms) -> list[bytes] | None:
+    async def find_programs(self, request: ListPrograms, is_background: bool = False) -> list[bytes] | None:
         """Return the JSON of each program of a complete listing, or None if the shards must be asked for it."""
         now = asyncio.get_running_loop().time()
         self._arrival_times.append(now)
@@ -132,6 +135,7 @@ class ProgramIndex:
             if user not in self._users and len(self._users) >= MAX_USER_COUNT:
                 return None
             self._users.setdefault(user, _UserIndex()).used_at = now
+        self._is_round_urgent |= not is_background
         if (unfinished := (await self._join_round(user)).get(user)) is None:
             return None
         rows: list[_Row] | None = _take_page(unfinished, request.limit)
@@ -165,8 +169,10 @@ class ProgramIndex:
         while self._next_round is not None:
             interval_s = min(ROUND_INTERVAL_PER_LISTING_S * len(self._arrival_times), MAX_ROUND_INTERVAL_S)
             await asyncio.sleep(self._sent_at + interval_s - loop.time())
+            while not self._is_round_urgent and loop.time() < self._sent_at + BACKGROUND_ROUND_INTERVAL_S:
+                await asyncio.sleep(interval_s)
             (users, result), self._next_round, self._sent_at = self._next_round, None, loop.time()
-            unfinished = {}
+            unfinished, self._is_round_urgent = {}, False
             try:
                 if self._sent_at >= self._suspended_until:
                     unfinished = await self._run_round(users)

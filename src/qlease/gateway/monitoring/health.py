@@ -51,9 +51,10 @@ class SharedFetch(Generic[T]):
         self._task: asyncio.Task[T] | None = None
         self._finished_at = 0.0
 
-    async def get_value(self) -> T:
-        loop = asyncio.get_running_loop()
-        if self._task is None or (self._task.done() and loop.time() - self._finished_at > self._max_age_s):
+    async def get_value(self, max_age_s: float | None = None) -> T:
+        """A caller may accept a greater `max_age_s`."""
+        loop, max_age_s = asyncio.get_running_loop(), max(max_age_s or 0.0, self._max_age_s)
+        if self._task is None or (self._task.done() and loop.time() - self._finished_at > max_age_s):
             self._task = loop.create_task(self._run_fetch(loop))
             self._task.add_done_callback(mark_exception_retrieved)
         return await asyncio.shield(self._task)

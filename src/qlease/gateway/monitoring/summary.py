@@ -7,7 +7,6 @@ import msgspec
 from aiohttp import hdrs, web
 
 from qlease.catalog.status import ClusterStatus, LinkSummary
-from qlease.gateway.middleware.responses import join_json_objects
 from qlease.gateway.monitoring.health import ReplicaHealth
 from qlease.gateway.monitoring.nodes import NodeHealth
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
@@ -19,6 +18,8 @@ _SUFFIX_MEMORY_LEVEL = 3
 _COMPRESSION_LEVEL = 1
 # A smaller response is sent as it is.
 _MIN_COMPRESSED_BYTES = 16 << 10
+# Compressing more for each response would cost several times its other work.
+_MAX_COMPRESSED_SUFFIX_BYTES = 4 << 10
 
 
 class EncodedDevices(msgspec.Struct, frozen=True, array_like=True):
@@ -59,13 +60,14 @@ class SummaryEncoder:
         return Summary(self._devices, msgspec.json.encode(fields))
 
 
-def build_summary_response(request: web.Request, summary: Summary, own_fields: bytes) -> web.Response:
-    """The devices come first in a body, so each response appends its own deflate blocks to theirs (RFC 1952)."""
-    devices, suffix = summary.devices, join_json_objects(summary.fields, own_fields)[1:]
+def build_devices_response(request: web.Request, devices: EncodedDevices, fields: bytes) -> web.Response:
+    """The devices precede the JSON object `fields`, so each response appends deflate blocks to theirs (RFC 1952)."""
+    suffix = fields[1:]
     if devices.size_bytes < _MIN_COMPRESSED_BYTES or not _accepts_gzip(request):
         prefix = zlib.decompressobj(_GZIP_WINDOW_BITS).decompress(devices.compressed)
         return web.Response(body=prefix + suffix, content_type="application/json")
-    compressor = zlib.compressobj(_COMPRESSION_LEVEL, wbits=-_SUFFIX_WINDOW_BITS, memLevel=_SUFFIX_MEMORY_LEVEL)
+    level = _COMPRESSION_LEVEL if len(suffix) <= _MAX_COMPRESSED_SUFFIX_BYTES else zlib.Z_NO_COMPRESSION
+    compressor = zlib.compressobj(level, wbits=-_SUFFIX_WINDOW_BITS, memLevel=_SUFFIX_MEMORY_LEVEL)
     trailer = struct.pack("<II", zlib.crc32(suffix, devices.checksum), devices.size_bytes + len(suffix))
     body = b"".join((devices.compressed, compressor.compress(suffix), compressor.flush(), trailer))
     return web.Response(body=body, content_type="application/json", headers={hdrs.CONTENT_ENCODING: "gzip"})

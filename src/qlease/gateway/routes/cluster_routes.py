@@ -16,10 +16,10 @@ from qlease.gateway.aggregators import ReadSummary
 from qlease.gateway.context import Call, Route
 from qlease.gateway.middleware.bodies import decode_query
 from qlease.gateway.middleware.request_ids import choose_secret_key, derive_request_id
-from qlease.gateway.middleware.responses import build_json_response
+from qlease.gateway.middleware.responses import build_json_response, join_json_objects
 from qlease.gateway.monitoring.health import MAX_STATUS_AGE_S, SharedFetch
 from qlease.gateway.monitoring.steps import METRICS_WINDOW_S
-from qlease.gateway.monitoring.summary import Summary, build_summary_response
+from qlease.gateway.monitoring.summary import Summary, build_devices_response
 from qlease.model.errors import InvalidInputError, UnavailableError
 from qlease.model.testbed import TestbedSpec
 from qlease.protocol.catalog_api import GetRetention, GetTestbed, Retention, SetDrained, SetRetentionPeriod
@@ -60,7 +60,8 @@ async def get_cluster(call: Call) -> web.Response:
     """Return goodput, load, shards, devices, refusals and `urls`, and with `replicas` every coordinator process."""
     request = ReadSummary(call.owner_filter, decode_query(call.request.query, ClusterQuery).replicas)
     summary = await call.gateway.aggregators.read(request, Summary)
-    return build_summary_response(call.request, summary, call.gateway.encode_own_fields())
+    fields = join_json_objects(summary.fields, call.gateway.encode_own_fields())
+    return build_devices_response(call.request, summary.devices, fields)
 
 
 async def get_configuration(call: Call) -> web.Response:

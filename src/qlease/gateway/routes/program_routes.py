@@ -78,9 +78,14 @@ async def list_programs(call: Call) -> web.Response:
     While a shard is down, return 503, or with `partial` the other shards' programs and its index in `missing_shards`.
     A page exceeds `limit` only to include programs from before 0.6.0 that have the same time.
     """
-    query = decode_query(call.request.query, ListQuery)
-    request = ListPrograms(call.owner_filter, query.limit, query.before, query.unfinished)
-    encoded, listing = await call.gateway.aggregators.read(ReadListing(request), list[bytes] | None), Listing([], [])
+    body = await encode_listing(call, decode_query(call.request.query, ListQuery))
+    return web.Response(body=body, content_type="application/json")
+
+
+async def encode_listing(call: Call, query: ListQuery, is_background: bool = False) -> bytes:
+    """With `is_background`, the listing may wait longer for others with which it shares its requests."""
+    request, listing = ListPrograms(call.owner_filter, query.limit, query.before, query.unfinished), Listing([], [])
+    encoded = await call.gateway.aggregators.read(ReadListing(request, is_background), list[bytes] | None)
     if encoded is None:
         encoded, listing = [], await call.gateway.lister.list_programs(request, query.partial)
     programs, missing_shards = listing
@@ -88,8 +93,7 @@ async def list_programs(call: Call) -> web.Response:
         await call.gateway.turns.wait_for_turn(call.user)
         encoded.append(msgspec.json.encode(programs[:PROGRAMS_PER_TURN])[1:-1])
         del programs[:PROGRAMS_PER_TURN]
-    body = b'{"programs":[%b],"missing_shards":%b}' % (b",".join(encoded), msgspec.json.encode(missing_shards))
-    return web.Response(body=body, content_type="application/json")
+    return b'{"programs":[%b],"missing_shards":%b}' % (b",".join(encoded), msgspec.json.encode(missing_shards))
 
 
 async def cancel_program(call: Call) -> web.StreamResponse:

@@ -18,7 +18,7 @@ const isLoopback = (url) => /^(localhost|127\.[\d.]+|\[::1\])$/.test(url.hostnam
 const parseJson = async (blob) => JSON.parse(await blob.text());
 
 /** Returns the whole body, or fails after `timeoutMs` without a byte. A part is never returned as the whole. */
-async function requestUrl(url, timeoutMs, { token, signal } = {}) {
+async function requestUrl(url, timeoutMs, { token, signal, readHeaders } = {}) {
   const controller = new AbortController();
   let timer;
   const restartTimeout = () => {
@@ -32,6 +32,7 @@ async function requestUrl(url, timeoutMs, { token, signal } = {}) {
     restartTimeout();
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
     const response = await fetch(url, { headers, cache: "no-store", signal: controller.signal });
+    readHeaders?.(response.headers);
     const transform = (chunk, stream) => {
       restartTimeout();
       stream.enqueue(chunk);

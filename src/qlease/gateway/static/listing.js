@@ -13,6 +13,8 @@ const ID_DIGIT_COUNT = 24;
 /** `before` is the cursor of the listing. The programs of `shownIds` may be older, but their batches are on earlier pages. */
 export const FIRST_PAGE = { before: null, shownIds: new Set() };
 
+export const FIRST_QUERY = `limit=${PROGRAMS_PER_REQUEST}`;
+
 const subtractFromId = (id, count) => BigInt.asUintN(4 * ID_DIGIT_COUNT, BigInt(`0x${id}`) - BigInt(count)).toString(16).padStart(ID_DIGIT_COUNT, "0");
 
 /** A batch's programs have consecutive IDs, and all but the last have equally many points. Returns null if it is unknown. */
@@ -47,7 +49,7 @@ export function groupPrograms(listed) {
 export async function fetchPage(page, listPrograms) {
   const listed = [];
   for (let before = page.before; ; ) {
-    const programs = await listPrograms(`limit=${PROGRAMS_PER_REQUEST}${before === null ? "" : `&before=${before}`}`);
+    const programs = await listPrograms(before === null ? FIRST_QUERY : `${FIRST_QUERY}&before=${before}`);
     listed.push(...programs);
     before = programs.length < PROGRAMS_PER_REQUEST ? null : programs.at(-1).submitted_at;
     const rows = groupPrograms(listed.filter((program) => !page.shownIds.has(program.id)));

@@ -2,6 +2,7 @@
 //
 // Health, cluster status, programs and the open program are polled independently, because each needs more of the
 // cluster than the one before, and the failure of one must not hide the other that explains it.
+// While the first three succeed, one request for an overview replaces them.
 // A browser has six connections to a gateway for all tabs, so no poll is sent that would wait for a leader.
 // A hidden tab sends none.
 
@@ -11,13 +12,17 @@ import { createHtml, getElement, patchChildren, saveBlob } from "./dom.js";
 import { Gateways, ResponseError } from "./gateways.js";
 import { createNodeTable, listProblems } from "./health.js";
 import { History, WINDOW_S, findQuantile } from "./history.js";
-import { FIRST_PAGE, fetchPage, groupPrograms } from "./listing.js";
+import { FIRST_PAGE, FIRST_QUERY, fetchPage, groupPrograms } from "./listing.js";
 import * as panels from "./panels.js";
 import * as programs from "./programs.js";
 import { Topology } from "./topology.js";
 
 const POLL_INTERVAL_MS = 1000;
-const UNFINISHED_PROGRAM_COUNT = 2000;
+// The independent polls resume if the next overview is this late.
+const OVERVIEW_MARGIN_MS = 1500;
+const CLUSTER_PATH = "v1/cluster?replicas=false";
+const UNFINISHED_QUERY = "limit=2000&unfinished=true";
+const getListingPath = (query) => `v1/programs?${query}&partial=true`;
 const MAX_TOKEN_LENGTH = 1024;
 const TOKEN_KEY = "qlease-token";
 
@@ -26,6 +31,7 @@ let activeSession = null;
 
 const readFragment = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
 const clearFragment = () => window.history.replaceState(null, "", location.pathname);
+const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 const getFilter = () => getElement("program-filter").value.trim();
 
 /** The `*Error` fields are null while their request succeeds. */
@@ -35,6 +41,9 @@ class Session {
   pages = [FIRST_PAGE];
   listing = null;
   subjectRequests = new Map();
+  /** Each part of the overview as last sent, and by path the parts that replace a request during a refresh. */
+  overview = { tag: "", intervalMs: POLL_INTERVAL_MS, expiresAt: 0 };
+  prefetched = new Map();
   controller = new AbortController();
   signal = this.controller.signal;
 
@@ -48,12 +57,39 @@ class Session {
     this.poll("clusterError", () => this.refreshCluster());
     this.poll("programsError", () => this.refreshPrograms());
     this.poll("detailsError", () => this.refreshDetails());
+    this.pollOverview();
+  }
+
+  async pollOverview() {
+    for (let startedAt = performance.now(); activeSession === this; ) {
+      await sleep(startedAt + this.overview.intervalMs - performance.now());
+      startedAt = performance.now();
+      const hasFailed = this.healthError || this.clusterError || this.programsError || this.health.outages.length;
+      if (document.hidden || hasFailed || !this.listing || gateways.currentUrl !== gateways.pageUrl) continue;
+      await this.refreshOverview().catch(() => (this.overview.expiresAt = 0));
+    }
+  }
+
+  async refreshOverview() {
+    let headers;
+    const options = { token: this.token, signal: this.signal, readHeaders: (value) => (headers = value) };
+    const parts = await gateways.fetchJson(`v1/dashboard?tag=${this.overview.tag}&unfinished=${Boolean(this.listing.nextPage)}`, options);
+    if (parts.health.outages.length) throw new Error("another gateway may have a leader");
+    const intervalMs = 1000 * Number(headers.get("Qlease-Poll-Interval") ?? 1);
+    const pacing = { tag: headers.get("Qlease-Tag") ?? "", intervalMs, expiresAt: performance.now() + intervalMs + OVERVIEW_MARGIN_MS };
+    const { health, cluster, links, processors, listings } = Object.assign(this.overview, parts, pacing);
+    this.health = health;
+    this.prefetched.set(CLUSTER_PATH, { ...cluster, links, processors });
+    [FIRST_QUERY, UNFINISHED_QUERY].forEach((query, index) => this.prefetched.set(getListingPath(query), listings[index]));
+    await Promise.all([this.update("clusterError", () => this.refreshCluster()), this.update("programsError", () => this.refreshPrograms())]);
+    this.prefetched.clear();
   }
 
   async poll(errorField, refresh) {
     while (activeSession === this) {
-      const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-      if (!document.hidden) await this.update(errorField, refresh);
+      const interval = sleep(POLL_INTERVAL_MS);
+      const isReplaced = errorField !== "detailsError" && performance.now() < this.overview.expiresAt;
+      if (!document.hidden && !isReplaced) await this.update(errorField, refresh);
       await interval;
     }
   }
@@ -66,8 +102,10 @@ class Session {
     this.render(errorField);
   }
 
-  fetchJson(path, parseBody) {
-    return gateways.fetchJson(path, this, parseBody);
+  async fetchJson(path, parseBody) {
+    const body = this.prefetched.get(path);
+    this.prefetched.delete(path);
+    return body ?? gateways.fetchJson(path, this, parseBody);
   }
 
   /** Throws unless a gateway answers and `group` has a leader. */
@@ -89,7 +127,7 @@ class Session {
   async refreshCluster() {
     this.requireLeader("catalog");
     this.user ??= await this.fetchJson("v1/me");
-    const cluster = await this.fetchJson("v1/cluster?replicas=false");
+    const cluster = await this.fetchJson(CLUSTER_PATH);
     if (!this.testbed || cluster.map.version !== this.cluster?.map.version) {
       this.testbed = await this.fetchJson("v1/testbed");
       this.topology = null;
@@ -104,13 +142,13 @@ class Session {
     const page = this.pages.at(-1);
     const missingShards = new Set();
     const listPrograms = async (query) => {
-      const response = await this.fetchJson(`v1/programs?${query}&partial=true`);
+      const response = await this.fetchJson(getListingPath(query));
       for (const shard of response.missing_shards) missingShards.add(shard);
       return response.programs;
     };
     const { programs: paged, nextPage } = await fetchPage(page, listPrograms);
     const lists = [paged];
-    if (page === FIRST_PAGE && nextPage) lists.push(await listPrograms(`limit=${UNFINISHED_PROGRAM_COUNT}&unfinished=true`));
+    if (page === FIRST_PAGE && nextPage) lists.push(await listPrograms(UNFINISHED_QUERY));
     // The request for a program of a missing shard would occupy a connection until its timeout.
     if (programs.PROGRAM_ID_PATTERN.test(getFilter()) && !missingShards.size) {
       lists.push(await this.fetchJson(`v1/programs/${getFilter()}`).catch(() => []));
