@@ -47,7 +47,8 @@ class TrialResult(msgspec.Struct, frozen=True):
 
 
 def simulate_trial(trial: Trial) -> TrialResult:
-    cluster = start_simulation(trial.testbed, trial.settings, trial.seed)
+    has_deadlines = any(job.submission.deadline_s is not None for job in trial.jobs)
+    cluster = start_simulation(trial.testbed, trial.settings, trial.seed, has_deadlines)
     start_ns = cluster.time_ns
     outcomes: list[ProgramStatus | QleaseError] = []
     for job in trial.jobs:

@@ -13,21 +13,22 @@ from qlease.client.records.record import Configuration, ProgramRecord, build_rec
 from qlease.client.sources import CircuitInput
 from qlease.client.submissions import BatchInput, Bindings, SubmissionOptions, build_batch_submission, build_submission
 from qlease.client.testbed_choice import TestbedChoice, TestbedInput, choose_testbed
-from qlease.cluster.options import ClusterOptions, build_local_config
+from qlease.cluster.options import ClusterOptions, build_default_settings
 from qlease.compiler.pipeline import compile_batch
+from qlease.devices.worker import Worker
 from qlease.model.batch import MAX_PROGRAMS, BatchStatus, build_batch_status
 from qlease.model.program import FINAL_STATES, CompiledProgram, ProgramStatus, Submission, derive_program_id
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
 from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import AdmitBatch, BatchMember
-from qlease.verify.simulated_cluster import READ_TIMEOUT_NS, SimulatedCluster
+from qlease.protocol.layout import Layout
+from qlease.protocol.versions import MAX_PROTOCOL_VERSION
+from qlease.verify.simulated_cluster import READ_TIMEOUT_NS, NodeTypes, SimulatedCluster
 from qlease.verify.simulation.job import SimulatedJob
 
 # Elections and the workers' first contact are over by then, as on a cluster that is already running.
 WARM_UP_NS = SECOND
-# The shards are those of an embedded cluster on this many cores, so that it does not depend on the machine.
-_SIMULATED_CORE_COUNT = 11
 _USER_NAME = "researcher"
 
 
@@ -148,7 +149,8 @@ class VirtualCluster(Runner):
 
     def _prepare_run(self, submission: Submission) -> tuple[Submission, SimulatedCluster]:
         seed = self._seeds.getrandbits(48) if submission.seed is None else submission.seed
-        return msgspec.structs.replace(submission, seed=seed), start_simulation(self._testbed, self._settings, seed)
+        cluster = start_simulation(self._testbed, self._settings, seed, submission.deadline_s is not None)
+        return msgspec.structs.replace(submission, seed=seed), cluster
 
     def _finish_run(self, cluster: SimulatedCluster) -> None:
         cluster.run_until_done(round(self._timeout_s * SECOND))
@@ -187,9 +189,31 @@ def simulate_program(
     )
 
 
-def start_simulation(testbed: TestbedSpec, settings: Settings | None, seed: int) -> SimulatedCluster:
-    """One worker and a network without latency add nothing to the declared durations, however short those are."""
-    options = ClusterOptions(testbed=testbed, settings=settings, is_embedded=True, worker_count=1)
-    cluster = SimulatedCluster(build_local_config(options, _SIMULATED_CORE_COUNT).layout, seed, latency_ns=0)
+class _VirtualWorker(Worker):
+    """Short ticks only guard against stalls, of which a virtual clock has none."""
+
+    def _update_pacing(self, timer_delay_ns: int) -> None:
+        super()._update_pacing(timer_delay_ns)
+        # The age of a spare pair depends on how far the controller has computed when a lease arrives.
+        if not self._layout.settings.is_pooling:
+            self._host.pacing.lengthen_tick()
+
+
+def start_simulation(
+    testbed: TestbedSpec, settings: Settings | None, seed: int, has_deadlines: bool = False
+) -> SimulatedCluster:
+    """One worker and a network without latency add nothing to the declared durations, however short those are.
+
+    No coordinator fails, so one suffices. Only a deadline needs several, because its admission reserves a failover.
+    """
+    layout = Layout(
+        testbed,
+        (0,) * testbed.processor_count,
+        (0,) * len(testbed.links),
+        coordinator_count=3 if has_deadlines else 1,
+        settings=ClusterOptions(testbed=testbed, settings=settings).resolve_settings(build_default_settings(testbed)),
+        protocol_version=MAX_PROTOCOL_VERSION,
+    )
+    cluster = SimulatedCluster(layout, seed, latency_ns=0, node_types=NodeTypes(worker=_VirtualWorker))
     cluster.run_until(cluster.testbed.scale(WARM_UP_NS))
     return cluster

@@ -242,24 +242,24 @@ class Testbed:
         low, high = spec.coordinator_round_trip_ms
         round_trips = [low + (high - low) * i / max(spec.processor_count - 1, 1) for i in range(spec.processor_count)]
         random.Random(spec.seed).shuffle(round_trips)
-        overrides = {override.processor: override for override in spec.processor_overrides}
-        processors = []
-        for index, round_trip_ms in enumerate(round_trips):
-            values = msgspec.structs.asdict(spec)
-            values["coordinator_round_trip_ms"] = round_trip_ms
-            values |= msgspec.to_builtins(overrides.get(index, {}))
-            processors.append(
-                ProcessorSpec(
-                    values["communication_qubits"],
-                    values["data_qubits"],
-                    self._scale_delay(values["coordinator_round_trip_ms"] * MILLISECOND / 2),
-                    values["swap_success_probability"],
-                    self._scale_delay(values["gate_duration_us"] * MICROSECOND),
-                    self._scale_delay(values["measurement_duration_us"] * MICROSECOND),
-                    self._build_noise(values),
-                )
-            )
+        defaults = msgspec.structs.asdict(spec)
+        default = self._build_processor(defaults | {"coordinator_round_trip_ms": 0})
+        processors = [default._replace(one_way_delay_ns=self._scale_delay(ms * MILLISECOND / 2)) for ms in round_trips]
+        for override in spec.processor_overrides:
+            values = defaults | {"coordinator_round_trip_ms": round_trips[override.processor]}
+            processors[override.processor] = self._build_processor(values | msgspec.to_builtins(override))
         return processors
+
+    def _build_processor(self, values: dict[str, Any]) -> ProcessorSpec:
+        return ProcessorSpec(
+            values["communication_qubits"],
+            values["data_qubits"],
+            self._scale_delay(values["coordinator_round_trip_ms"] * MILLISECOND / 2),
+            values["swap_success_probability"],
+            self._scale_delay(values["gate_duration_us"] * MICROSECOND),
+            self._scale_delay(values["measurement_duration_us"] * MICROSECOND),
+            self._build_noise(values),
+        )
 
     def _build_noise(self, values: dict[str, Any]) -> QubitNoise:
         """Without `t2_ms` there is no pure dephasing, so T2 is twice T1."""
@@ -268,25 +268,30 @@ class Testbed:
         return QubitNoise(*rates, *(values[key] for key in QubitNoise._fields[2:]))
 
     def _build_links(self) -> list[LinkSpec]:
-        overrides = {frozenset(override.link): override for override in self.spec.link_overrides}
-        links = []
-        for ends in self.spec.links:
-            values = msgspec.structs.asdict(self.spec) | msgspec.to_builtins(overrides.get(frozenset(ends), {}))
-            period_ns, probability = _round_attempt_period(
-                values["attempt_period_us"] * MICROSECOND * self.spec.time_scale, values["success_probability"]
-            )
-            links.append(
-                LinkSpec(
-                    (min(ends), max(ends)),
-                    self._scale_delay(values["link_delay_us"] * MICROSECOND),
-                    period_ns,
-                    min(probability, 1.0),
-                    values["memory_loss_probability"],
-                    values["initial_fidelity"],
-                    is_rate_capped=probability > 1 + _PERIOD_TOLERANCE,
-                )
-            )
-        return links
+        defaults = msgspec.structs.asdict(self.spec)
+        default = self._build_link(defaults)
+        overridden = {
+            frozenset(override.link): self._build_link(defaults | msgspec.to_builtins(override))
+            for override in self.spec.link_overrides
+        }
+        return [
+            overridden.get(frozenset(ends), default)._replace(ends=(min(ends), max(ends))) for ends in self.spec.links
+        ]
+
+    def _build_link(self, values: dict[str, Any]) -> LinkSpec:
+        """Return a link without its ends."""
+        period_ns, probability = _round_attempt_period(
+            values["attempt_period_us"] * MICROSECOND * self.spec.time_scale, values["success_probability"]
+        )
+        return LinkSpec(
+            (0, 0),
+            self._scale_delay(values["link_delay_us"] * MICROSECOND),
+            period_ns,
+            min(probability, 1.0),
+            values["memory_loss_probability"],
+            values["initial_fidelity"],
+            is_rate_capped=probability > 1 + _PERIOD_TOLERANCE,
+        )
 
 
 @functools.lru_cache(maxsize=8)
