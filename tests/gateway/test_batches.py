@@ -110,7 +110,8 @@ def test_batch_beyond_the_memory_of_all_shards_is_refused_by_the_compiler(gatewa
     assert not cluster.list_requests(AdmitBatch)
 
 
-def test_unreachable_shard_refuses_the_batch(gateway, cluster):
+def test_unreachable_shard_refuses_the_batch(gateway, cluster, monkeypatch):
+    monkeypatch.setattr("qlease.gateway.monitoring.health.SHARD_LIST_TIMEOUT_S", 30)
     cluster.unreachable_shards = [1]
     response = gateway.alice.post("/v1/batches", json=BODY)
     assert_error(response, 429, "overloaded", "shard 1")
