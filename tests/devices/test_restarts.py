@@ -1,4 +1,4 @@
-"""A restart of a worker neither creates nor loses a slot."""
+"""A restart of a worker neither creates nor loses a slot, and costs one rollback."""
 
 from random import Random
 
@@ -12,7 +12,7 @@ from qlease.protocol.layout import Layout
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.devices.harness import assert_testbed_is_idle
-from tests.verify.harness import submit_mirror_program
+from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results
 
 LINKS = ((0, 1), (0, 2), (0, 3), (1, 2))
 HUB_WORKER, LEAF_WORKER = "worker-0", "worker-1"
@@ -66,3 +66,15 @@ def test_rollback_between_the_shortest_turns_of_the_controller(monkeypatch, work
     cluster.simulator.pause_node(worker, 600 * MILLISECOND)
     check_slot_accounts(cluster, auditor)
     assert any(job.status.rollback_count for job in cluster.jobs)
+
+
+@pytest.mark.parametrize("downtime_ms", [0, 100, 300, 1500])
+@pytest.mark.parametrize("worker", ["worker-0", "worker-1"])
+def test_restart_of_a_worker_counts_as_one_rollback(worker, downtime_ms):
+    cluster = create_cluster(worker_count=4)
+    wait_for_results(cluster, job := submit_mirror_program(cluster, gate_count=200), 5 * SECOND)
+    cluster.crash_node(worker)
+    cluster.simulator.run_for(downtime_ms * MILLISECOND)
+    cluster.start_node(worker)
+    assert cluster.run_until_done()
+    assert (list(job.status.counts), job.status.rollback_count) == ([job.expected], 1)

@@ -20,7 +20,6 @@ from qlease.storage.memory_storage import MemoryDisk
 from qlease.storage.replica_storage import Limits
 from qlease.verify.audit.replica_reader import decode_program, export_simulated_replica
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
-from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, wait_for_results
 
 MAX_MESSAGE_BYTES = 3 << 19
@@ -83,7 +82,6 @@ def test_sections_survive_batching(size):
     assert [bytes(received.unpack_section(index)) for index in range(4)] == [b"first", content, b"", b"last"]
 
 
-@expect_failure("the controller and the shard each roll back a run for the restart", "rollback_count == 1")
 def test_large_program_survives_a_worker_restart_in_small_messages(monkeypatch):
     cluster = create_cluster()
     sizes, job = record_message_sizes(cluster, monkeypatch), cluster.submit(LARGE_PROGRAM)
@@ -95,7 +93,6 @@ def test_large_program_survives_a_worker_restart_in_small_messages(monkeypatch):
     assert cluster.run_until_done()
     assert job.status.counts == {"0011": 8}
     assert max(sizes) < MAX_MESSAGE_BYTES
-    assert job.status.rollback_count in (1, 2)
     assert job.status.rollback_count == 1
 
 

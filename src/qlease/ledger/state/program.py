@@ -65,6 +65,15 @@ class Program:
         return self.record.rank_limit == self.progress.total_count
 
     @property
+    def is_resuming(self) -> bool:
+        """Whether the present run follows a rollback and has no result yet.
+
+        A worker's peers usually report its failure before the shard learns of it. Those two count as one rollback.
+        """
+        record = self.record
+        return record.run is not None and record.epoch > 0 and record.progress_us == record.runs[record.run].started_us
+
+    @property
     def last_run(self) -> RunRecord | None:
         return next(reversed(self.record.runs.values()), None)
 

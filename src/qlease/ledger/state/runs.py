@@ -163,6 +163,7 @@ class RunController:
         self._changed_workers.add(worker)
         for program in self._registry.programs.values():
             if worker in program.workers:
+                program.record.rollback_count -= self._layouts.has_controller and program.is_resuming
                 self._roll_back(program)
 
     def _set_timeouts(self) -> None:
