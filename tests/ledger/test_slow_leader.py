@@ -1,9 +1,12 @@
 """P5 holds however slowly a shard's leader joins its reports. All times are virtual."""
 
+from collections import Counter
+
 import pytest
 
 from qlease.ledger.leader import batching
 from qlease.ledger.state.intake import ReportIntake
+from qlease.ledger.state.runs import MAX_PAGED_PROGRAMS_PER_SWEEP
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, use_longest_report_interval
@@ -87,3 +90,26 @@ def test_leader_that_becomes_too_slow_for_its_reports_rolls_nothing_back(monkeyp
         cluster.simulator.run_for(6 * SECOND)
     report = auditor.audit_after_recovery()
     assert report.violations == [] and report.counts["rollbacks"] == 0
+
+
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_revocation_of_every_run_stores_few_pages_in_one_entry(monkeypatch, has_crashed):
+    cluster = create_cluster(coordinator_count=1, testbed=build_line_testbed(2, data_qubits=100))
+    auditor, service, page_counts = SimulatedAuditor(cluster), cluster.simulator.get_node(LEADER), Counter()
+    for _ in range(20):
+        submit_mirror_program(cluster, (0, 1), gate_count=200)
+    programs = service.state.live_runs.values()
+    assert cluster.simulator.wait_until(lambda: sum(bool(p.record.history.results) for p in programs) == 20, 5 * SECOND)
+    put_page = service.state.program_store.put_page
+
+    def count_page(*arguments):
+        page_counts[service.replica.applied_index] += 1
+        put_page(*arguments)
+
+    with monkeypatch.context() as context:
+        context.setattr(service.state.program_store, "put_page", count_page)
+        cluster.crash_node("worker-0") if has_crashed else cluster.simulator.pause_node("worker-0", SECOND)
+        cluster.simulator.run_for(SECOND)
+    assert page_counts.total() == 20 and max(page_counts.values()) <= MAX_PAGED_PROGRAMS_PER_SWEEP
+    cluster.start_node("worker-0")
+    assert auditor.audit_after_recovery().violations == []

@@ -46,7 +46,7 @@ _TimePacker = Callable[[Table, ResultTables], bytes]
 
 
 class History:
-    """A view of `record.history`. Its result tail always belongs to the present epoch."""
+    """A view of `record.history`. Its result tail belongs to the latest run."""
 
     def __init__(
         self, record: LiveProgramRecord, program: CompiledProgram, testbed: Testbed, program_store: ProgramStore
@@ -128,14 +128,18 @@ class History:
                         is_revoked = rows[:, 1] == run.epoch
                         rows[is_revoked, 6] = rows[is_revoked, 5].clip(run.finalized_us, commit_us)
 
-    def store_full_pages(self, is_final: bool = False) -> None:
-        """With `is_final`, a shorter page of pairs is stored too. Most of a snapshot would otherwise be such rows."""
-        tail = self._tail
-        if len(tail.results) >= RESULT_ROW.itemsize * PAGE_ROW_COUNT:
+    def store_full_pages(self, is_final: bool = False) -> bool:
+        """Return whether a page was due. The last results of an ended run always are.
+
+        With `is_final`, a shorter page of pairs is stored too. Most of a snapshot would otherwise be such rows.
+        """
+        tail, row_count = self._tail, 1 if self._record.run is None else PAGE_ROW_COUNT
+        if has_results := len(tail.results) >= RESULT_ROW.itemsize * row_count:
             self.store_results()
         size = PAIR_ROW.size * (PAGE_ROW_COUNT // 4 if is_final and not tail.unconfirmed_count else PAGE_ROW_COUNT)
-        if len(tail.pairs) >= size and self.count_confirmed_bytes() >= size:
+        if has_pairs := len(tail.pairs) >= size and self.count_confirmed_bytes() >= size:
             self.store_pairs()
+        return has_results or has_pairs
 
     def store_results(self) -> None:
         tail = self._tail
@@ -214,7 +218,7 @@ class History:
             start=start,
             next_start=start + count,
             format_version=RESULT_FORMAT_VERSION,
-            epoch=record.epoch,
+            epoch=record.epoch - (record.run is None and count > 0),
             coherence_ns=self._coherence_ns,
             qubit_processors=list(map(record.processors.__getitem__, self._program.parts)) if record.processors else [],
             # The first call of `np.unique` would import `numpy.ma`, which stalls a new leader for 60 ms.

@@ -84,6 +84,7 @@ class Program:
 
     def set_placement(self, placement: Placement | None, now_us: int) -> None:
         """Move the program. It must have no run."""
+        self.history.store_results()
         record = self.record
         record.placement = placement
         self.workers = self._list_workers()
@@ -101,6 +102,7 @@ class Program:
 
     def set_devices(self, layout: Layout, testbed: Testbed) -> None:
         """Use other devices, or other workers for them. The program must have no run."""
+        self.history.store_results()
         self._layout = layout
         self._testbed = self.history.testbed = testbed
         self.pool = self.pool and PoolLedger(self.record.pool, self._attempts, self._testbed, layout)
@@ -111,6 +113,7 @@ class Program:
         self.workers = self._list_workers()
 
     def start_run(self, run: int, now_us: int, window: int) -> None:
+        self.history.store_results()
         record = self.record
         record.run, record.progress_us = run, now_us
         record.runs[run] = RunRecord(record.epoch, now_us, list(self.workers))
@@ -136,8 +139,11 @@ class Program:
         record.rank_limit = limit
         return True
 
-    def end_run(self, now_us: int) -> None:
-        """Revoke the leases. Whatever is not committed is void."""
+    def end_run(self, now_us: int, keeps_results: bool = False) -> None:
+        """Revoke the leases. Whatever is not committed is void.
+
+        With `keeps_results`, the epoch's last page is stored only by a later sweep, or before the next run.
+        """
         record = self.record
         assert record.run is not None
         run = record.runs[record.run]
@@ -150,8 +156,9 @@ class Program:
         elif len(removed.heralds):
             self.history.add_revoked_pairs(removed.heralds, record.epoch, now_us, is_confirmed=False)
         record.run, record.initial_commits = None, b""
-        self.history.store_results()
         record.epoch += 1
+        if not keeps_results:
+            self.history.store_results()
 
     def expire_pairs(self, overdue: RemovedPairs | None, now_us: int, timeout_us: int) -> None:
         """Finalize the pairs of overdue attempts, and the unreserved pairs that have expired."""
@@ -205,6 +212,7 @@ class Program:
         self.history.confirm_pairs(entry_us, commit_us, is_backdating)
 
     def finish(self, state: ProgramState, now_us: int) -> None:
+        self.history.store_results()
         self.record.state, self.record.finished_us = state, now_us
 
     def count_events(self) -> dict[str, int]:

@@ -9,6 +9,7 @@ Every run costs the leader time, so a congested one limits their number. A progr
 and a later sweep starts it.
 """
 
+import math
 from collections import Counter
 
 from qlease.ledger.finality import REPORT_TIMEOUT_NS
@@ -30,6 +31,8 @@ POOL_JOIN_INTERVAL_NS = 10 * MILLISECOND
 STALL_TIMEOUT_NS = 5 * SECOND
 REMEMBERED_INCARNATION_COUNT = 8
 MAX_STARTS_PER_SWEEP = 8
+# Encoding a page takes about 1 ms. A starved leader that stores one of every run in one entry is taken for dead.
+MAX_PAGED_PROGRAMS_PER_SWEEP = 8
 # A worker that has not stopped the last run may be lost. A restart waits for it this fraction of the report timeout.
 RESTART_DELAY_DIVISOR = 3
 # A program of at most this many operations is never deferred by the limit on runs.
@@ -224,16 +227,16 @@ class RunController:
         testbed = self._layouts.get_view(program.record.testbed_version).testbed
         return max(window, compute_deadline_window(settings, testbed, program.compiled.demand))
 
-    def _end_run(self, program: Program) -> None:
+    def _end_run(self, program: Program, keeps_results: bool = False) -> None:
         if program.record.run is not None:
             self._joiner.remove_run(program.record.run)
             self._extended_runs.discard(program.record.run)
             self._changed_workers.update(program.workers)
-            program.end_run(self._record.time_us)
+            program.end_run(self._record.time_us, keeps_results)
 
     def _roll_back(self, program: Program, should_defer: bool = False) -> None:
         program.record.rollback_count += program.record.run is not None
-        self._end_run(program)
+        self._end_run(program, keeps_results=self._layouts.has_controller)
         if not should_defer:
             self._start_run(program)
 
@@ -256,6 +259,7 @@ class RunController:
         overdue_pairs, used_runs = self._joiner.attempts.remove_overdue_attempts(now_us - attempt_timeout_us)
         # Older logs must replay as they were written.
         user_run_counts, is_format4 = self._count_user_runs(), self._record.run_limit is not None
+        page_budget = MAX_PAGED_PROGRAMS_PER_SWEEP if self._layouts.has_controller else math.inf
         for program in list(self._registry.programs.values()):
             record = program.record
             if (run := record.run) is not None:
@@ -270,6 +274,7 @@ class RunController:
                     self._compute_window(program, user_run_counts)
                 ):
                     self._extended_runs.add(run)
-            program.history.store_full_pages(is_final=is_format4 and not program.is_executing)
+            if page_budget:
+                page_budget -= program.history.store_full_pages(is_final=is_format4 and not program.is_executing)
             self._registry.store_if_closed(program, now_us)
         self._start_deferred_runs()
