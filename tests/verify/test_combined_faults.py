@@ -124,7 +124,6 @@ def test_pairs_are_final_in_time_through_elections_and_a_restart_with_one_slow_d
     assert_no_violation(report.omit_explained_violations())
 
 
-@expect_failure("log time steps to the estimate of a surviving replica", LATE)
 def test_pairs_are_final_in_time_if_a_survivor_succeeds_a_majority_with_slow_wall_clocks():
     cluster = create_cluster()
     cluster.run_until(SECOND)

@@ -351,6 +351,7 @@ class Election:
             *times_ns,
             not self._may_vote_from_memory() and (request.is_pre_vote or member.log.is_vote_durable),
             member.describe_copy(request),
+            member.clock.origin_term,
         )
         member.send(candidate, reply)
 

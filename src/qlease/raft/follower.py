@@ -38,7 +38,7 @@ class Follower:
 
     def handle_append(self, append: Append) -> None:
         member, log = self._member, self._member.log
-        member.clock.follow_leader(append.log_time_ns)
+        member.clock.follow_leader(append.log_time_ns, append.origin_term)
         if append.founding_members != member.storage.superblock.founding_members:
             member.storage.update_superblock(founding_members=append.founding_members)
         self._generation, self._leader_commit_index = append.generation, append.commit_index

@@ -75,7 +75,8 @@ class Leader:
                 if peer in grants:
                     progress.incarnation, progress.is_counted = grants[peer].incarnation, True
                     progress.recovery_index = self.first_index
-        member.clock.start_leading(grants.values(), len(member.voters), log.get_position(log.last_index).time_ns)
+        last_time_ns = log.get_position(log.last_index).time_ns
+        member.clock.start_leading(member.term, grants.values(), len(member.voters), last_time_ns)
 
     @property
     def is_ready(self) -> bool:

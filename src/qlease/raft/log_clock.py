@@ -39,35 +39,39 @@ def subtract_age(time_ns: int, age_ns: int, gaps: tuple[TimeGap, ...]) -> int:
 
 
 class LogClock:
-    """The offset from this process's monotonic clock to log time. It is unknown until a leader exists."""
+    """The offset from this process's monotonic clock to log time. It is unknown until a leader exists.
+
+    `origin_term` is the term whose leader last took log time from wall clocks. Estimates of different ones do not mix.
+    """
 
     def __init__(self, environment: Environment) -> None:
         self._environment = environment
         self._offset_ns: int | None = None
-        self._adjusted_ns = 0
+        self._adjusted_ns = self.origin_term = 0
 
     def read_time(self) -> int | None:
         return None if self._offset_ns is None else self._environment.read_clock() + self._offset_ns
 
-    def follow_leader(self, log_time_ns: int) -> None:
+    def follow_leader(self, log_time_ns: int, origin_term: int) -> None:
         """Take a sample from the leader. A delayed sample lowers the estimate by no more than drift could explain."""
         now_ns = self._environment.read_clock()
         offset_ns = log_time_ns - now_ns
-        if self._offset_ns is not None:
+        if self._offset_ns is not None and origin_term == self.origin_term:
             offset_ns = max(offset_ns, self._offset_ns - (now_ns - self._adjusted_ns) // CLOCK_DRIFT_DIVISOR)
-        self._offset_ns, self._adjusted_ns = offset_ns, now_ns
+        self._offset_ns, self._adjusted_ns, self.origin_term = offset_ns, now_ns, origin_term
 
-    def start_leading(self, grants: Collection[VoteReply], voter_count: int, last_entry_time_ns: int) -> None:
+    def start_leading(self, term: int, grants: Collection[VoteReply], voter_count: int, last_entry_time_ns: int) -> None:
         """Continue from the latest estimate of the electing replicas.
 
         If none has one, take the time that the wall clocks of a majority have reached, because a step is never undone.
         """
-        estimates = [self.read_time(), *(grant.log_time_ns for grant in grants)]
+        estimates = [(self.origin_term, self.read_time()), *((item.origin_term, item.log_time_ns) for item in grants)]
         own_ns = self._environment.read_wall_clock()
         wall_times = sorted([own_ns, *(grant.wall_time_ns for grant in grants)], reverse=True)
         majority_ns = min(wall_times[: count_majority(voter_count)])
         wall_time_ns = own_ns if 0 <= own_ns - majority_ns < _MAX_GRANT_AGE_NS else majority_ns
-        time_ns = max((time_ns for time_ns in estimates if time_ns is not None), default=wall_time_ns)
+        known = ((origin_term, time_ns) for origin_term, time_ns in estimates if time_ns is not None)
+        self.origin_term, time_ns = max(known, default=(term, wall_time_ns))
         self._adjusted_ns = self._environment.read_clock()
         self._offset_ns = max(time_ns, last_entry_time_ns) - self._adjusted_ns
 

@@ -45,6 +45,8 @@ class VoteReply(Message, frozen=True, tag=1):
     # False if the replica cannot store this vote.
     is_disk_usable: bool = True
     copy: DiskCopy = DiskCopy()
+    # `LogClock.origin_term` of `log_time_ns`.
+    origin_term: int = 0
 
 
 class Append(Message, frozen=True, tag=2):
@@ -64,6 +66,7 @@ class Append(Message, frozen=True, tag=2):
     recovery_index: int
     grace_ns: int
     founding_members: tuple[str, ...] = ()
+    origin_term: int = 0
 
 
 class AppendReply(Message, frozen=True, tag=3):

@@ -142,6 +142,7 @@ class PeerProgress:
             self.recovery_index,
             max(self._grace_ns, self._load_grace_ns),
             member.membership.founding_members,
+            member.clock.origin_term,
         )
         member.send(self.peer, append)
         self._append_ns = now_ns
