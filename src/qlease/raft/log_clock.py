@@ -60,7 +60,9 @@ class LogClock:
             offset_ns = max(offset_ns, self._offset_ns - (now_ns - self._adjusted_ns) // CLOCK_DRIFT_DIVISOR)
         self._offset_ns, self._adjusted_ns, self.origin_term = offset_ns, now_ns, origin_term
 
-    def start_leading(self, term: int, grants: Collection[VoteReply], voter_count: int, last_entry_time_ns: int) -> None:
+    def start_leading(
+        self, term: int, grants: Collection[VoteReply], voter_count: int, last_entry_time_ns: int
+    ) -> None:
         """Continue from the latest estimate of the electing replicas.
 
         If none has one, take the time that the wall clocks of a majority have reached, because a step is never undone.
