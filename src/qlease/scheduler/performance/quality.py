@@ -20,6 +20,8 @@ from qlease.scheduler.performance.attempts import Generation
 Floats = NDArray[Any]
 
 _SAMPLE_COUNT: Final = 2048
+# Hops that take turns also wait for single slots. This is fitted to the kernel's attempts on two to five hops.
+_TURN_FACTOR: Final = 1.3
 _CACHED_HOP_COUNT: Final = 256
 # The kernel computes the same fidelity in another order, and requires a smaller margin.
 _FIDELITY_MARGIN: Final = 1e-11
@@ -28,7 +30,7 @@ _FIDELITY_MARGIN: Final = 1e-11
 class _Outputs(NamedTuple):
     """Samples of one hop's output. It is known `durations_ns` after the order, and `ages_ns` after its first herald.
 
-    The second input of its last round, with that round, takes `second_inputs_ns`.
+    The second inputs of its last round and of the failed tries before it take `second_inputs_ns`, with those rounds.
     """
 
     durations_ns: Floats
@@ -123,12 +125,13 @@ def describe_quality_defect(
 
 def _add_turns(testbed: Testbed, route: Sequence[int], outputs: _Outputs, coherence_ns: int) -> None:
     """Delay the later of two hops that make their second inputs at once, if their common processor lacks the slots."""
-    for position in range(1, len(route) - 1):
+    # A delayed hop may then overlap its other neighbor, so the second pass goes back.
+    for position in (*range(1, len(route) - 1), *range(len(route) - 3, 0, -1)):
         if testbed.processors[route[position]].communication_qubits <= 2 * MAX_ROUND_COUNT:
             hops = slice(position - 1, position + 1)
             ends_ns = outputs.durations_ns[hops]
             starts_ns = ends_ns - outputs.second_inputs_ns[hops]
-            waits_ns = (ends_ns[::-1] - starts_ns).clip(min=0) * (starts_ns >= starts_ns[::-1])
+            waits_ns = _TURN_FACTOR * (ends_ns[::-1] - starts_ns).clip(min=0) * (starts_ns >= starts_ns[::-1])
             outputs.durations_ns[hops] += waits_ns
             outputs.ages_ns[hops] += waits_ns
             # Both halves of the first input wait, and the last round detects two of their three errors.
@@ -174,7 +177,7 @@ def _sample_outputs(link: LinkSpec, measurement_ns: int, coherence_ns: int, roun
             np.array(output)[:, is_success],
             (ages_ns[kept] + durations_ns[measured] + round_ns)[is_success],
         )
-        second_inputs_ns = (durations_ns[measured] + round_ns)[is_success]
+        second_inputs_ns = np.diff((durations_ns[measured] + round_ns).cumsum()[is_success], prepend=0)
         durations_ns, busy_ns = (
             np.diff(times_ns.cumsum()[is_success], prepend=0)
             for times_ns in (durations_ns[kept] + durations_ns[measured] + round_ns, busy_ns[kept] + busy_ns[measured])
