@@ -44,10 +44,16 @@ def test_light_program_with_bookings_waits_while_the_links_are_saturated():
     assert program.blocker.message.endswith("saturate the links")
 
 
-def test_light_user_waits_for_the_running_limit():
-    scheduler, _ = saturate_links()
-    scheduler.dispatcher.capacity.running_limit = scheduler.table.running_count
-    assert scheduler.admit_program("light", build_chain()).blocker.resource == "worker CPU"
+@pytest.mark.parametrize(("max_running_count", "expected_count"), [(400, 6), (5, 5), (4, 4)])
+def test_light_users_exceed_the_limit_of_slow_hosts_by_half_but_never_the_setting(max_running_count, expected_count):
+    scheduler = Scheduler(GRID, max_running_programs=max_running_count)
+    scheduler.dispatcher.capacity.running_limit = 4
+    for _ in range(6):
+        scheduler.admit_program("heavy", build_chain(6000))
+    assert scheduler.table.running_count == 4
+    for index in range(4):
+        scheduler.admit_program(f"light-{index}", build_chain(600 - 100 * index))
+    assert scheduler.table.running_count == expected_count
 
 
 @pytest.mark.parametrize(("idle_s", "weight", "is_light"), [(1, 1, False), (200, 1, True), (1, 10, True)])

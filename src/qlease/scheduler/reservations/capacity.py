@@ -1,4 +1,4 @@
-"""How much the testbed and its hosts run at once. Light users' programs bypass saturated links."""
+"""How much the testbed and its hosts run at once. Light users' programs bypass both to some extent."""
 
 import numpy as np
 
@@ -15,6 +15,8 @@ MIN_PROGRAM_COUNT = 32
 SATURATED_UTILIZATION = 1.25
 # This share of the running programs, in the order of their ranks, is light. That many may start beyond saturation.
 LIGHT_SHARE = 0.25
+# Light programs start until this multiple of the hosts' limit runs. No other starts meanwhile, so the excess is brief.
+LIGHT_LIMIT_FACTOR = 1.5
 # Behind hubs, the same load on the links' usable capacity needs fewer programs. They fill the data qubits of the best
 # connected processors, so it is a limit too once this share of all processors has reached the occupancy.
 FULL_PROCESSOR_SHARE = 0.03
@@ -42,18 +44,24 @@ class Capacity:
         return min(max(limit * len(self._network.own_processors) // self._network.processor_count, 1), limit)
 
     def check_running_count(
-        self, starting_count: int = 0, *, ignores_soft_limits: bool = False, is_light: bool = False
+        self,
+        starting_count: int = 0,
+        *,
+        ignores_soft_limits: bool = False,
+        is_light: bool = False,
+        makes_bookings: bool = False,
     ) -> Blocker | None:
         """Return what keeps another program from running, once `starting_count` more have started."""
         count = self._table.running_count + starting_count
-        if count >= self.max_running_count and (ignores_soft_limits or self.running_limit == self.max_running_count):
+        is_limit_hard = ignores_soft_limits or is_light or self.running_limit == self.max_running_count
+        if count >= self.max_running_count and is_limit_hard:
             return Blocker("queue", f"{self._table.running_count} programs are running")
         if ignores_soft_limits:
             return None
-        if count >= self.running_limit:
+        if count >= self.running_limit * (LIGHT_LIMIT_FACTOR if is_light else 1):
             message = f"the hosts' CPU time limits the cluster to {self.running_limit} running programs"
             return Blocker("worker CPU", message)
-        if self._is_saturated(count - is_light * round(LIGHT_SHARE * self._saturating_count)):
+        if self._is_saturated(count - (is_light and not makes_bookings) * round(LIGHT_SHARE * self._saturating_count)):
             return Blocker("link", f"{count} running programs saturate the links")
         return None
 
