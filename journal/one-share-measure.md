@@ -37,6 +37,19 @@ test's 4 x 4 grid with three seeds. Slowdowns are relative to the time before th
 - **Counting a user's waiting programs** in the light rank gained 0.15 in two seeds of three. It is a second measure, so I left it out.
 - **Placing heavy programs by the heavy load alone**, as light ones are by the light load, lost 1 to 2%.
 
+## Light users on slow hosts
+
+At a running limit of 6 to 12 on the grid, with the load scaled to what that limit sustains, a light user's queue wait was 0.2 to 0.3 of the ideal time. Light programs may now exceed the hosts' limit by half.
+Others start only below the limit, so the mean excess was 14 to 21%. These are the slowdowns of four seeds:
+
+| Limit | Before | After |
+|---|---|---|
+| 6 | 3.5, 1.4, 1.7, 1.4 | 2.8, 1.5, 1.7, 1.1 |
+| 9 | 1.7, 1.6, 1.5, 1.4 | 1.4, 1.4, 1.2, 1.2 |
+| 12 | 2.0, 1.1, 1.6, 1.4 | 1.7, 1.2, 1.6, 1.2 |
+
+Twice the limit, or counting every program with a third of the highest rank as light, gave 2.4 to 2.5 in the worst seed, whose rest is not waiting. Neither was worth the load.
+
 ## The price of priority
 
 Queue refill and placement lose almost nothing: without any delay of reports, `adjacent` makes 83,540/s instead of 83,235. The priority is the whole loss, at about 45 operations/s per millisecond.

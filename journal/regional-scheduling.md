@@ -1,51 +1,44 @@
 # Scheduling by region
 
-This is a design. None of it is built, and only the figures in the first section are measured.
-
 ## Problem
 
-One leader admits every program. On modelled one-core hosts it keeps up with 300 programs/s, and `service` needs 1,000 ([cost-of-admission.md](cost-of-admission.md)).
-A program costs it about 2.3 ms of CPU time and 0.5 ms for frames. Admission proper is a third of the CPU time, so even a free scheduler would stop below 500/s. The rest is consensus,
-requests and statuses, and only more leaders divide those. 72% of the programs are short, and 2% are pinned, over 6 hops on average. Few others need to leave a neighborhood of 40 processors.
+One leader admitted every program. On modelled one-core hosts it kept up with 300 programs/s, with its followers planning, and `service` needs 1,000 ([cost-of-admission.md](cost-of-admission.md)).
+Admission proper was a third of its time, so even a free scheduler would have stopped below 500/s. The rest was consensus, requests and statuses.
 
 ## Options
 
-| Option | Estimated limit | For | Against |
-|---|---|---|---|
-| A. Each follower takes its coordinator's requests, plans them, and sends the leader one batch per 10 ms | 600/s | No new state or failure mode | Does not grow with the hosts |
-| B. Each shard's leader places short programs itself, on data qubits that the catalog has leased to it | About 1,000/s | Short programs grow with the shards and save a commit | The 280 large programs/s still fill the catalog. Quotas are checked in two places |
-| C. Several schedulers share all state, and one log accepts or rejects their placements | 600/s | Any placement is possible | The log's leader still sees every program and status |
-| **D. One catalog group per region, and a root for users and the map** | 300/s per region | Everything per program is divided | Programs that span regions; leased quotas |
+Only E was built. The others' limits are estimates.
 
-I choose D, with five or six regions for `xlarge`. A region is a union of the controllers' regions and of the shards' homes, so it polls only its own shards and workers. It runs today's
-`Dispatcher` on a `Network` that excludes the other devices. B can be added to it later, for latency.
+| Option | Limit | Against |
+|---|---|---|
+| A. Followers take requests, plan them, and send the leader batches | 600/s | Does not grow with the hosts |
+| B. Each shard's leader places short programs on leased data qubits | 1,000/s | The large programs still fill the catalog |
+| C. Schedulers share all state, and one log accepts or rejects placements | 600/s | Each still tracks every program |
+| D. One Raft group per region, with quotas leased from a root | 300/s per region | New groups in every backup, recovery and repair; a protocol for leases, and one for grants between logs |
+| **E. One stateless scheduler per region, all writing batches to the one log** | 130/s per region, measured | The log's leader pays for each region |
 
-## How each meaning is kept
+I had chosen D on paper, since the log seemed part of the cost. It is not: the cost was frames and the table, and applying a record takes about 20 us.
+With one log, a quota is a counter in `apply`, a duplicate ID is a lookup, and backups need nothing new. A catalog election also leaves every scheduler's table in place.
 
-| Concern | Rule |
-|---|---|
-| Routing | A program's ID names its shard, and so its region. Without an idempotency key, a gateway takes the less loaded of two regions, or that of the first pinned processor. With a key, the ID's region keeps the record and borrows devices as below. |
-| Refusals | A region's 429 for capacity is tried in one other region before the user sees it. A 422 needs only the complete testbed, which every region has. |
-| Fair share | Usage is a decaying sum, so it adds across regions. Each region sends the root its accounts' increments every 250 ms, and gets the others' totals. That is stale by under 1% of the half-life, and a lost message costs only fairness. |
-| Quotas | `max_active_programs` must be exact. The root leases each region a part of a user's quota, in its log, and a region that has none left asks it to recall unused parts before it refuses. A lease ends only by its holder's commit, so a partition refuses programs and never exceeds the quota. |
-| Memory and disk | They belong to shards, and so to one region. A shared disk's free space is divided equally. |
-| Deadlines | Every device has one owner, which has every reservation on it. The samplers' bound assumes one core for all deadlines, so samplers must be divided among the regions too. |
+## Decisions
 
-## Programs that span regions
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Who owns a program | The region in its record | The region of its shard. A pinned program's ID is random, and a batch has IDs in every shard |
+| Where schedulers run | Own nodes on a majority of coordinators for each region, so callers find the active one as they find a leader | The catalog's followers, which are four at any size |
+| A program across regions | Its record passes through the regions in ascending order. Each treats it as an ordinary program with a fixed plan | A scheduler for the backbone with leased data qubits, which needs recalls, and preemption and deadlines across the lease |
+| A deadline across regions | Each region admits and starts it at once, and none preempts it | Waiting, for which no region could give a bound |
+| Samplers' deadlines | Each region counts on its share of one core. Demand bounds add, so earliest deadline first meets all | Exchanging the jobs, which is stale; a check in the leader, which does not scale |
+| A refusal for capacity | Tried in one neighbor, within a budget | Always: offered 3,000/s, the cluster completed 859 instead of 1,140 |
 
-The program's own region plans it on the loads that the others publish, and asks each owner for its part of the footprint.
+Planning on followers is deleted. Without regional schedulers a leader now sustains 180 programs/s instead of 300.
 
-- **Links are not exclusive**, so a route through another region needs no lock. Its owner only counts the load and checks its deadlines, and can order a suspension. Only data qubits, and a deadline's own guarantee, need a reservation.
-- **No deadlock.** A reservation is all or none. Owners are asked in the order of their indexes, and a granted part waits only for a higher index, so no cycle can form.
-- **No starvation.** A part that cannot be granted enters its owner's `ReservationTable` with the program's original waiting time, which is the same in every region. Other programs backfill it, as they do today.
-- **Failures.** A grant is a record in the owner's log with the placement's version, and the shard gets the placement only after all have committed. The owner frees it when the program's region reports a later version or the end. It never frees
-  one on a timer, since the program may still run. A region without a majority thus stops the programs that need it, and no others.
-- **Deadlines across regions** must pass each owner's schedule, and their reaction time grows by one round trip and one commit.
+## What failed
 
-## Order of work
+- A region released a guest when it saw the program end in its shard. That is safe on the devices, but the log then had two programs on one processor's data qubits, in 28 of 100 fault seeds.
+  A guest now leaves only when the record says so, which makes the invariant checkable.
+- I first made a waiting guest immune to preemption, against starvation. One user could then hold a region's data qubits for as long as another region's queue took.
+  The existing rule suffices: a run that is preempted before a commit may take twice as long next time. Its timeout travels in the record.
+- Devices in service came with the leader's tick, so a program could start on a processor 350 ms after its drain was acknowledged. They are now in every update.
 
-1. Several catalog groups in the layout and the map, with programs confined to one region and spanning ones refused. Measure the scaling ratio.
-2. The exchange of usage, and the leases of quotas.
-3. Spanning programs, with the fault simulation checking data qubits across regions.
-
-I did not start on step 1. It changes the layout, the gateways, backups and recovery together, and without steps 2 and 3 it would weaken quotas and refuse pinned programs.
+The figures are in [the manual](../docs/regional-scheduling.md#capacity). One process ran all schedulers, so their caches competed, and the larger testbed's figures are the more pessimistic.

@@ -140,3 +140,18 @@ def test_majority_of_a_resized_cluster_serves_after_a_clean_stop(tmp_path):
     with scope_local_records(other_directory, cluster.config, outlives_stop=False):
         pass
     assert not record_path.exists()
+
+
+@pytest.mark.cluster
+def test_regional_schedulers_are_added_and_survive_a_stopped_node_and_a_restore(tmp_path):
+    with start_cluster(tmp_path / "data", OPTIONS) as cluster:
+        run_qlease("cluster", "resize", "--data-dir", tmp_path / "data", "--regional-schedulers")
+        program_id = run_circuit(cluster)
+        cluster.stop_node("scheduler-0-c0")
+        run_circuit(cluster)
+        create_backup(cluster, tmp_path / "backup")
+    restore_backup(tmp_path / "backup", tmp_path / "restored")
+    with start_cluster(tmp_path / "restored", ClusterOptions(is_owned=True)) as cluster:
+        assert cluster.layout.list_schedulers() == ["scheduler-0-c0", "scheduler-0-c1"]
+        assert read_counts(cluster, program_id) == {"11": 10}
+        run_circuit(cluster)

@@ -9,6 +9,7 @@ from qlease.cli.cluster_options import (
     DataDirectoryOption,
     GatewaysOption,
     RelaysOption,
+    SchedulersOption,
     ShardsOption,
     SparesOption,
     WorkersOption,
@@ -67,6 +68,7 @@ def resize_running_cluster(
     spare_count: SparesOption = None,
     relay_count: RelaysOption = None,
     gateway_count: GatewaysOption = None,
+    has_regional_schedulers: SchedulersOption = None,
     should_abort: Annotated[
         bool, typer.Option("--abort", help="Undo a change that still waits for its new nodes.")
     ] = False,
@@ -80,6 +82,7 @@ def resize_running_cluster(
         "spare_count": spare_count,
         "relay_count": relay_count,
         "gateway_count": gateway_count,
+        "has_regional_schedulers": has_regional_schedulers,
     }
     options = build_cluster_options(None, workers, None, coordinator_count=coordinator_count, **counts)
     cluster = open_handle(data_directory)

@@ -24,6 +24,10 @@ SparesOption = Annotated[int | None, _define_count_option("--spares", "Idle node
 ShardsOption = Annotated[int | None, _define_count_option("--shards", "Ledger shards.")]
 RelaysOption = Annotated[int | None, _define_count_option("--relays", "Relays per coordinator.")]
 GatewaysOption = Annotated[int | None, _define_count_option("--gateways", "Gateways per coordinator.")]
+SchedulersOption = Annotated[
+    bool | None,
+    typer.Option("--regional-schedulers/--no-regional-schedulers", help="Admit programs in one process per region."),
+]
 CompilersOption = Annotated[int | None, _define_count_option("--compilers", "Compiler processes per gateway.")]
 SamplersOption = Annotated[int | None, _define_count_option("--samplers", "Sampler processes per coordinator.")]
 SettingsOption = Annotated[

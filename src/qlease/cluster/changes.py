@@ -116,8 +116,13 @@ def resize_cluster(cluster: ClusterHandle, options: ClusterOptions, wait: Change
         "relays": options.relay_count,
         "gateways": options.gateway_count,
     }
-    if not (arguments := [f"--{name} {count}" for name, count in counts.items() if count is not None]):
-        raise InvalidInputError(f"give at least one of {', '.join(f'--{name}' for name in counts)}")
+    arguments = [f"--{name} {count}" for name, count in counts.items() if count is not None]
+    if options.has_regional_schedulers is not None:
+        arguments.append("--regional-schedulers" if options.has_regional_schedulers else "--no-regional-schedulers")
+    if not arguments:
+        raise InvalidInputError(
+            f"give at least one of {', '.join(f'--{name}' for name in counts)}, --regional-schedulers"
+        )
     cluster.check_connection()
     layout = fetch_map(cluster).target_layout
     if (count := options.coordinator_count or layout.coordinator_count) < layout.coordinator_count:
@@ -146,6 +151,7 @@ def resize_layout(layout: Layout, options: ClusterOptions) -> Layout:
         gateway_count=options.gateway_count or layout.gateway_count,
         relay_count=options.relay_count or layout.relay_count,
         spare_count=options.resolve_spare_count(layout.spare_count),
+        has_regional_schedulers=options.resolve_regional_schedulers(layout.has_regional_schedulers),
     )
 
 

@@ -47,6 +47,7 @@ class ClusterOptions:
     gateway_count: int | None = None
     compiler_process_count: int | None = None
     sampler_process_count: int | None = None
+    has_regional_schedulers: bool | None = None
     settings: Settings | None = None
     setting_overrides: Mapping[str, object] = field(default_factory=dict)
     use_tls: bool | None = None
@@ -72,6 +73,9 @@ class ClusterOptions:
 
     def resolve_spare_count(self, default: int) -> int:
         return default if self.spare_count is None else self.spare_count
+
+    def resolve_regional_schedulers(self, default: bool) -> bool:
+        return default if self.has_regional_schedulers is None else self.has_regional_schedulers
 
     def resolve_settings(self, base: Settings) -> Settings:
         if not isinstance(self.settings, Settings | None):
@@ -143,6 +147,7 @@ def build_local_config(options: ClusterOptions, core_count: int) -> ClusterConfi
         relay_count=options.relay_count or 1,
         settings=settings,
         protocol_version=MAX_PROTOCOL_VERSION,
+        has_regional_schedulers=options.resolve_regional_schedulers(False),
         # A supervisor restarts a worker sooner than a spare could adopt it.
         spare_count=options.resolve_spare_count(int(options.restart is False)),
     )
@@ -184,6 +189,7 @@ def update_local_config(stored: ClusterConfig, options: ClusterOptions) -> Clust
             layout,
             gateway_count=options.gateway_count or layout.gateway_count,
             relay_count=options.relay_count or layout.relay_count,
+            has_regional_schedulers=options.resolve_regional_schedulers(layout.has_regional_schedulers),
             settings=settings,
             spare_count=options.resolve_spare_count(layout.spare_count or int(options.restart is False)),
         ),

@@ -170,7 +170,7 @@ class _Planner:
             spec,
             *workers,
             count,
-            has_regional_schedulers=needs_regions,
+            has_regional_schedulers=options.resolve_regional_schedulers(needs_regions),
             shard_count=options.shard_count or self._count_nodes(cost_model.LEADER_COST, demand),
             gateway_count=options.gateway_count
             or self._count_nodes(cost_model.GATEWAY_COST, demand / count, pool_size),
