@@ -5,6 +5,7 @@
 
 import json
 import os
+import sys
 import time
 from pathlib import Path
 
@@ -28,4 +29,6 @@ def install_partitions(path, own_host):
 
 
 if "QLEASE_TEST_HOST" in os.environ:
+    # A supervisor notices an installation by the modification times of the package's modules.
+    sys.modules["qlease.installed_release"] = sys.modules[__name__]
     install_partitions(Path(os.environ["QLEASE_TEST_PARTITION"]), os.environ["QLEASE_TEST_HOST"])

@@ -52,7 +52,8 @@ class LoopbackDeployment:
         (directory := self.root / f"release-{host}").mkdir(exist_ok=True)
         source = Path(__file__).with_name("host_partitions.py").read_text()
         source += NEXT_RELEASE_PATH.read_text() * (host in self.later_hosts)
-        write_file_atomically(directory / "sitecustomize.py", source.encode())
+        if not (path := directory / "sitecustomize.py").exists() or path.read_text() != source:
+            write_file_atomically(path, source.encode())
         variables = {"PYTHONPATH": os.pathsep.join([str(directory), *sys.path[1:]])}
         if host:
             variables |= {"QLEASE_TEST_HOST": host, "QLEASE_TEST_PARTITION": str(self.partition_file)}
