@@ -4,7 +4,7 @@ A blob is a sequence of *sections*. Each section is cut into *pieces* of `PIECE_
 frame with a checksum. Pieces are numbered through the whole blob and travel in *batches* of consecutive pieces.
 
 The sections after the first are mostly columns of integers. A large piece of those is *shuffled*: after a marker, its
-frame has the first byte of every four, then the second, and so on. That takes a third less space, and no more time.
+frame has the first byte of every eight, then the second, and so on. That takes a third less space, and no more time.
 """
 
 import hashlib
@@ -27,10 +27,11 @@ MAX_BATCH_COST: Final = 2 * BATCH_COST
 
 _MAPPED_SECTION_BYTES: Final = 4 << 20
 # No Zstandard frame begins with this byte.
-_SHUFFLED_MARKER: Final = b"\x04"
+_SHUFFLED_MARKER: Final = b"\x08"
+_PLANE_COUNT: Final = 8
 _MIN_SHUFFLED_BYTES: Final = 8 << 10
-# Shuffled pieces are not stored, and every replica expands some of them.
-_SHUFFLED_LEVEL: Final = -1
+# Shuffled pieces are over half of a log, which its leader sends to every follower.
+_SHUFFLED_LEVEL: Final = 3
 
 
 class Blob(msgspec.Struct, frozen=True, array_like=True):
@@ -126,8 +127,8 @@ def expand_piece(piece: memoryview) -> bytes:
 
     planes, start = np.frombuffer(decompress_frame(piece[1:]), np.uint8), 0
     content = np.empty_like(planes)
-    for index in range(4):
-        plane = content[index::4]
+    for index in range(_PLANE_COUNT):
+        plane = content[index::_PLANE_COUNT]
         plane[:], start = planes[start : start + len(plane)], start + len(plane)
     return content.tobytes()
 
@@ -162,5 +163,5 @@ def _pack_piece(content: memoryview, may_shuffle: bool) -> memoryview:
     import numpy as np
 
     values = np.frombuffer(content, np.uint8)
-    planes = np.concatenate([values[index::4] for index in range(4)])
+    planes = np.concatenate([values[index::_PLANE_COUNT] for index in range(_PLANE_COUNT)])
     return memoryview(_SHUFFLED_MARKER + compress_bytes(planes.data, _SHUFFLED_LEVEL, has_checksum=True))

@@ -15,7 +15,6 @@ _contexts = _Contexts()
 
 
 def compress_bytes(content: bytes | memoryview, level: int = 1, has_checksum: bool = False) -> bytes:
-    """Return one frame. Below level 1, literals stay as they are, which halves the time to decompress."""
     if (compressor := _contexts.compressors.get(key := (level, has_checksum))) is None:
         compressor = _contexts.compressors[key] = zstandard.ZstdCompressor(level, write_checksum=has_checksum)
     return compressor.compress(content)
