@@ -27,6 +27,9 @@ An aggregator may be slow because a shard is, and moving its users would refill 
 A round of the index used to end after 1 s, and the listings then went to every shard separately. One stalled leader could so load all the others until they stalled too. A round now waits for a shard that has a leader.
 **While a shard has none, listings still ask every shard.** A listing also asked each shard for a whole page, 37 times what it needs. It now asks for twice the shard's share, and continues where a shard's list was full.
 
+After an election, a shard's feed of changes starts again, and every index was filled anew from all shards. That is 11,000 listings, about a second for each leader by estimate, just when stalls cause elections.
+An index now replaces only that shard's programs, with one short page for each user.
+
 Gateways and samplers call a shard's preferred leader first, and probe every 250 ms while they have only long polls there. A waiting client then notices a failover up to 150 ms later.
 
 ## Result

@@ -21,7 +21,7 @@ Small circuits have a barrier between their halves, so that a future peephole pa
 ## Figures
 A quarter of seed 1 (42,125 large programs) has 1,402 remote operations and 2,000 pairs per program, counting automatic partitions by the layout that generated them.
 The 2,016 links make 1,006,992 pairs/s, so they bound the mix at 706,000 operations/s. 300 small programs had 4.0 remote operations each after rewriting.
-So 1,000 programs/s offer 395,400 remote operations/s, and a goodput of 400,000 needs `--scale 1.02`. The process that built those circuits stayed at 157 MiB.
+That gives 395,400 remote operations/s. But the compiler cuts only 24.9% of the operations of 238 automatic programs, and not 30%, so the offer is 390,000, and a goodput of 400,000 needs `--scale 1.03`. The process that built those circuits stayed at 157 MiB.
 
 The sample's own span gave 374,000 to 399,000/s for the arrivals, so that term now uses the mean rate.
 

@@ -160,6 +160,24 @@ def test_background_listings_share_fewer_rounds_and_delay_no_other_listing(clust
     assert gateway.request_counts[ListChanges] < 2 * 8
 
 
+def test_election_makes_the_index_list_only_that_shard_again(cluster):
+    submit_programs(cluster, 30, 1)
+    assert cluster.run_until_done()
+    gateway, request = get_gateway(cluster), ListPrograms("alice", LIMIT)
+
+    def find_listing():
+        return run_tasks(cluster, [gateway.find_programs(request) for _ in range(20)])[-1]
+
+    deleted, *kept = sorted(find_listing(), key=lambda status: -cluster.layout.get_shard(status.id))
+    run_tasks(cluster, [gateway.backend.delete_program(DeleteProgram(deleted.id, None))])
+    cluster.crash_node(cluster.find_leader(cluster.groups[1 + cluster.layout.get_shard(deleted.id)]))
+    assert cluster.wait_until_ready()
+    gateway.request_counts.clear()
+    listed = find_listing()
+    assert len(listed) == LIMIT and deleted not in listed and all(status in listed for status in kept)
+    assert gateway.request_counts[ListPrograms] == 1
+
+
 def test_slow_shard_delays_the_listings_and_gets_no_more_requests(cluster):
     gateway, call = get_gateway(cluster), get_gateway(cluster).backend.call
 

@@ -24,6 +24,11 @@ class Listing(NamedTuple):
     missing_shards: list[int]
 
 
+def compute_page_size(program_count: int, shard_count: int) -> int:
+    """Return how many programs to ask of each shard, for the newest `program_count` of all."""
+    return min(program_count, 2 * program_count // shard_count + PAGE_MARGIN, MAX_LISTED_PROGRAMS)
+
+
 class ProgramLister:
     def __init__(self, backend: Backend, health: HealthMonitor) -> None:
         self._backend = backend
@@ -35,7 +40,7 @@ class ProgramLister:
         all_shards = range(len(self._backend.shard_replicas))
         shards, limit, before = list(all_shards), request.limit, request.before
         while (missing_count := limit - len(programs)) > 0:
-            count = min(missing_count, 2 * missing_count // len(shards) + PAGE_MARGIN, MAX_LISTED_PROGRAMS)
+            count = compute_page_size(missing_count, len(shards))
             page_request = msgspec.structs.replace(request, shard_count=len(all_shards), limit=count, before=before)
             lists = await self.ask_shards(dict.fromkeys(shards, page_request), list[ProgramStatus], allows_partial)
             shards = list(lists)

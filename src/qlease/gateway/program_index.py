@@ -8,13 +8,13 @@ import asyncio
 import contextlib
 import itertools
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import msgspec
 
 from qlease.gateway.backend import Backend
-from qlease.gateway.listing import LEADER_CHECK_INTERVAL_S, ProgramLister
+from qlease.gateway.listing import LEADER_CHECK_INTERVAL_S, ProgramLister, compute_page_size
 from qlease.model.errors import QleaseError, UnavailableError
 from qlease.model.program import FINAL_STATES, ProgramStatus
 from qlease.protocol.ledger_api import ListChanges, ListingChanges, ListingCursor, ListPrograms
@@ -44,10 +44,14 @@ def _encode_row(status: ProgramStatus) -> _Row:
 
 
 class _UserIndex:
-    """Has every finished program of one user that was submitted after `floor`, which is None until it is filled."""
+    """Has every finished program of one user that was submitted after `floor`, which is None until it is filled.
+
+    It lacks those of `stale_shards`, whose changes it has missed, until they are listed again.
+    """
 
     def __init__(self) -> None:
         self.floor: float | None = None
+        self.stale_shards: set[int] = set()
         self.used_at = 0.0
         self.filling: asyncio.Task[None] | None = None
         self._rows: dict[str, _Row] = {}
@@ -55,9 +59,14 @@ class _UserIndex:
         self._deleted_ids: set[str] = set()
 
     @property
+    def is_complete(self) -> bool:
+        return self.floor is not None and not self.stale_shards
+
+    @property
     def is_depleted(self) -> bool:
         """Whether so many programs were deleted that older ones are needed."""
-        return bool(self.floor) and len(self._rows) < self._filled_count - (USER_CAPACITY - MAX_INDEXED_LIMIT)
+        min_count = self._filled_count - (USER_CAPACITY - MAX_INDEXED_LIMIT)
+        return self.is_complete and bool(self.floor) and len(self._rows) < min_count
 
     def add_row(self, row: _Row) -> None:
         if row.submitted_at > (self.floor or 0.0):
@@ -66,28 +75,37 @@ class _UserIndex:
     def remove_rows(self, program_ids: set[str]) -> None:
         for program_id in self._rows.keys() & program_ids:
             del self._rows[program_id]
-        if self.floor is None:
+        if not self.is_complete:
             self._deleted_ids |= program_ids
 
+    def remove_shards(self, shards: set[int], get_shard: Callable[[str], int]) -> None:
+        self._rows = {key: row for key, row in self._rows.items() if get_shard(key) not in shards}
+        self.stale_shards |= shards
+
     def fill(self, programs: list[ProgramStatus]) -> None:
-        """Add the newest `USER_CAPACITY` programs. What rounds have brought meanwhile takes precedence."""
-        rows, self._rows = self._rows, {}
+        """Add the newest `USER_CAPACITY` programs."""
         self.floor = programs[-1].submitted_at if len(programs) >= USER_CAPACITY else 0.0
+        self.add_programs(programs)
+        self._filled_count = len(self._rows)
+
+    def add_programs(self, programs: Iterable[ProgramStatus]) -> None:
+        """Add all that the index lacks after `floor`. What rounds have brought meanwhile takes precedence."""
+        rows, self._rows = self._rows, {}
         finished = (item for item in programs if item.state in FINAL_STATES and item.id not in self._deleted_ids)
         for row in itertools.chain(map(_encode_row, finished), rows.values()):
             self.add_row(row)
-        self._filled_count = len(self._rows)
         self._deleted_ids.clear()
+        self.stale_shards.clear()
 
     def trim(self) -> None:
-        if self.floor is not None and len(self._rows) > 2 * USER_CAPACITY - MAX_INDEXED_LIMIT:
+        if self.is_complete and len(self._rows) > 2 * USER_CAPACITY - MAX_INDEXED_LIMIT:
             self.floor = sorted(self._rows.values())[-USER_CAPACITY - 1].submitted_at
             self._rows = {row.id: row for row in self._rows.values() if row.submitted_at > self.floor}
             self._filled_count = len(self._rows)
 
     def select_rows(self, unfinished: list[_Row], limit: int) -> list[_Row] | None:
         """Return the newest `limit` programs, or None if the index may lack some."""
-        if self.floor is None:
+        if self.floor is None or self.stale_shards:
             return None
         listed = (row for row in unfinished if row.submitted_at > self.floor and row.id not in self._rows)
         rows = sorted([*self._rows.values(), *listed], reverse=True)
@@ -142,7 +160,7 @@ class ProgramIndex:
         if not request.is_unfinished:
             if (index := self._users.get(user)) is None:
                 return None
-            if index.floor is None:
+            if not index.is_complete:
                 index.filling = index.filling or asyncio.create_task(self._fill_index(user, index))
                 await asyncio.shield(index.filling)
             rows = index.select_rows(unfinished, request.limit)
@@ -151,10 +169,22 @@ class ProgramIndex:
     async def _fill_index(self, user: str | None, index: _UserIndex) -> None:
         """This follows a round that indexed `user`, so the later rounds bring every change that the listing lacks."""
         with contextlib.suppress(QleaseError):
-            programs, missing_shards = await self._lister.list_programs(ListPrograms(user, USER_CAPACITY), True)
-            if not missing_shards:
-                index.fill(programs)
+            if index.floor is not None and (programs := await self._list_stale_shards(user, index)) is not None:
+                index.add_programs(programs)
+            else:
+                programs, missing_shards = await self._lister.list_programs(ListPrograms(user, USER_CAPACITY), True)
+                if not missing_shards:
+                    index.fill(programs)
         index.filling = None
+
+    async def _list_stale_shards(self, user: str | None, index: _UserIndex) -> list[ProgramStatus] | None:
+        """Return their programs after `index.floor`, or None if one page of each does not reach that."""
+        shard_count = len(self._backend.shard_replicas)
+        request = ListPrograms(user, compute_page_size(USER_CAPACITY, shard_count), shard_count=shard_count)
+        requests = dict.fromkeys(index.stale_shards, request)
+        pages = (await self._lister.ask_shards(requests, list[ProgramStatus], allows_partial=True)).values()
+        has_gap = any(len(page) >= request.limit and page[-1].submitted_at > index.floor for page in pages)
+        return None if has_gap or len(pages) < len(requests) else list(itertools.chain.from_iterable(pages))
 
     async def _join_round(self, user: str | None) -> dict[str | None, list[_Row]]:
         if self._next_round is None:
@@ -205,11 +235,15 @@ class ProgramIndex:
             for user in self._users.keys() & {owner, None}:
                 self._users[user].add_row(row)
         deleted_ids = {program_id for response in responses for program_id in response.deleted_ids}
-        is_continued = all(response.is_continued for response in responses)
+        # After an election, listing every shard again for every user would take each leader about a second.
+        stale_shards = {shard for shard, response in enumerate(responses) if not response.is_continued}
+        layout = self._backend.layout
         for user, index in self._users.items():
             index.remove_rows(deleted_ids)
             index.trim()
-            if not is_continued or index.is_depleted:
+            if stale_shards and index.is_complete and not layout.former_shard_counts:
+                index.remove_shards(stale_shards, layout.get_shard)
+            elif stale_shards or index.is_depleted:
                 self._users[user] = _UserIndex()
                 self._users[user].used_at = index.used_at
 
