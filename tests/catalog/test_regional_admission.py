@@ -113,6 +113,18 @@ def test_full_region_leaves_an_unpinned_program_to_another_and_refuses_a_pinned_
     assert cluster.submit_now(build_program((0, 1), 1, 1)).refusal.resource == "queue"
 
 
+def test_queue_of_one_region_is_shared_with_the_idle_ones():
+    cluster = RegionalCluster(3)
+    cluster.submit_now(build_program((0, 1), 30), "ada")
+    demand = compile_submission(program := build_program((0, 1), 1, pinned=False), cluster.testbed).demand
+    for index in range(1, 10):
+        request = AdmitProgram(derive_program_id("ada", str(index)), "ada", demand)
+        cluster.call(cluster.layout.rank_schedulers(0), request, PlaceProgram | None)
+    jobs = [cluster.submit(program, "ada") for _ in range(9)]
+    assert cluster.simulator.wait_until(lambda: all(job.is_done for job in jobs), 8 * SECOND)
+    assert {min(job.status.processors) // 3 for job in jobs} >= {1, 2}
+
+
 def test_unpinned_programs_leave_a_region_that_is_drained():
     cluster = RegionalCluster()
     jobs = [cluster.submit_now(build_program((0, 1), 2, 1, pinned=False)) for _ in range(4)]

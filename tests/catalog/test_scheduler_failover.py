@@ -69,3 +69,18 @@ def test_programs_continue_while_the_schedulers_are_removed_and_added():
         assert bool(cluster.get_state().regions.assignments.processor_regions) == is_regional
     cluster.finish_programs()
     assert {job.status.rollback_count for job in cluster.jobs} == {0}
+
+
+def test_gateways_that_cannot_reach_the_active_scheduler_submit_through_a_standby():
+    cluster = RegionalCluster(coordinator_count=3)
+    cluster.simulator.partition_network([active := cluster.find_scheduler(0)], cluster.layout.list_gateways())
+    cluster.submit_now(build_program((0, 1)))
+    assert cluster.find_scheduler(0) == active
+
+
+def test_scheduler_that_cannot_reach_a_shard_leaves_its_region_to_a_standby():
+    cluster = RegionalCluster(coordinator_count=3)
+    cluster.simulator.partition_network([cluster.find_scheduler(0)], cluster.groups[1])
+    for _ in range(3):
+        cluster.submit(build_program((0, 1), 1))
+    assert max(cluster.finish_programs()) < 8

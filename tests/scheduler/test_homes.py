@@ -8,7 +8,7 @@ from qlease.model.testbed import BUILT_IN_TESTBEDS, TestbedSpec, build_grid_link
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.placement.affinity import MAX_HOME_HOP_COUNT, ShardHomes
 from qlease.scheduler.placement.planner import load_policy, plan_program
-from qlease.scheduler.placement.region import REGION_SIZE, select_region
+from qlease.scheduler.placement.region import REGION_SIZE, Region, select_region
 from qlease.workloads.topologies import apply_topology
 from tests.scheduler.demands import build_demand, build_network, list_chain_edges
 from tests.scheduler.steps import run_steps
@@ -80,6 +80,20 @@ def test_first_placement_searches_from_few_processors_at_any_size(side, monkeypa
     )
     assert len(place_programs(network, ShardHomes(network, 4), [0])[0]) == 4
     assert len(searches) <= 10
+
+
+def test_wide_program_builds_one_table_of_routes_in_each_step(monkeypatch):
+    network, built_counts, build_layer = build_network(LARGE), [0], Region._build_layer
+
+    def count_layer(*arguments):
+        built_counts[-1] += 1
+        return build_layer(*arguments)
+
+    monkeypatch.setattr(Region, "_build_layer", count_layer)
+    demand = build_demand(list_chain_edges(120))
+    for _ in plan_program(load_policy("load-aware"), network, demand, Load(network), network.data_qubits):
+        built_counts.append(0)
+    assert (sum(built_counts), max(built_counts)) == (8, 1)
 
 
 def test_region_grows_until_enough_processors_have_room():

@@ -2,7 +2,7 @@
 
 import abc
 import functools
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from qlease.model.program import Demand
@@ -60,6 +60,10 @@ class PlacementPolicy(abc.ABC):
 
         This is called only if such an assignment exists, and never for a pinned program.
         """
+
+    def prepare_search(self, request: PlacementRequest) -> Iterator[None]:
+        """Fill caches before `choose_processors` gets a program with many edges. Yield every few milliseconds."""
+        return iter(())
 
     def choose_routes(
         self, request: PlacementRequest, source: int, destination: int, operation_count: int

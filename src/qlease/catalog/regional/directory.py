@@ -33,6 +33,8 @@ from qlease.runtime.rpc.requests import Reply
 _RETURN_TICK_COUNT = 20
 # A standby counts as having failed after this many ticks without a call.
 _STANDBY_TICK_COUNT = 8
+# A new scheduler is silent while it restores its table.
+_RESTORATION_TICK_COUNT = 4
 _SYNC_REQUEST = bytes([Kind.CATALOG])
 
 _logger = logging.getLogger(__name__)
@@ -114,7 +116,7 @@ class RegionDirectory:
             reply.send(self._build_update(index, request))
 
         if owner is not None and owner.session == request.session:
-            region.heard_tick = self._tick
+            region.heard_tick = self._tick + _RESTORATION_TICK_COUNT * (not request.epoch)
             if request.batch is None:
                 send_update()
             else:
@@ -122,7 +124,7 @@ class RegionDirectory:
         elif not request.epoch and self._may_take_over(index, reply.sender):
 
             def finish_assignment(_: object) -> None:
-                region.is_assigning, region.heard_tick = False, self._tick
+                region.is_assigning, region.heard_tick = False, self._tick + _RESTORATION_TICK_COUNT
                 send_update()
 
             _logger.info("assigning region %d to %s", index, reply.sender)
@@ -130,7 +132,7 @@ class RegionDirectory:
             command = encode_command(AssignRegion(index, reply.sender, request.session))
             self._replica.propose(command, finish_assignment, lambda: reply.redirect(None))
         else:
-            reply.send(None)
+            reply.send(owner and owner.node)
 
     def _is_vacant(self, index: int, node: str) -> bool:
         """The first standby gets one tick of precedence, because the planner has left room on its host."""
@@ -184,7 +186,16 @@ class RegionDirectory:
             conditions=None if request.known_tick == tick else self._conditions,
             other_backlog=other_backlog,
             other_usage_s=other_usage_s,
+            idle_regions=self._list_idle_regions() if request.report else [],
         )
+
+    def _list_idle_regions(self) -> list[int]:
+        return [
+            index
+            for index, region in enumerate(self._regions)
+            if region.counts and region.counts.active_counts == region.counts.running_counts
+            if self._tick - region.heard_tick < MAX_SILENT_TICK_COUNT
+        ]
 
     def _update_users(self) -> None:
         """A scheduler needs only the users whose weight or quota differs from the default."""

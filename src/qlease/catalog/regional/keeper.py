@@ -38,6 +38,9 @@ from qlease.scheduler.placement.planner import Plan, Steps, measure_placement
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.program import ScheduledProgram
 
+# A program that has waited this long may move to a region without a queue.
+_MIN_WAIT_S = 0.5
+
 
 class _AwaitedAdmission(NamedTuple):
     program_id: str
@@ -148,6 +151,25 @@ class RegionalKeeper(ProgramKeeper):
             self._load_record(record)
         self.renew_admissions(update.renewed_ids)
 
+    def pass_waiting_programs(self, idle_regions: list[int]) -> None:
+        """Share the programs that could run anywhere with the `idle_regions`. Each program moves at most once."""
+        if not (regions := [region for region in idle_regions if region != self._region]):
+            return
+        max_time_s = self.read_time_s() - _MIN_WAIT_S * self._layout.testbed.time_scale
+        programs = [
+            program
+            for program in self.table.list_waiting()
+            if program.demand.pinned_processors is None and program.demand.deadline_s is None
+            if program.admitted_at_s < max_time_s and program.acknowledged_count is not None
+            if not (program.has_started or self._proposed[program.id].revision or program in self._departed)
+            if program.plan is None or not program.plan.footprint.spans_regions
+        ]
+        # The oldest are the next to start here.
+        for index, program in enumerate(programs[len(programs) // (len(regions) + 1) :]):
+            self._departed[program] = None
+            region = regions[(self._region + index) % len(regions)]
+            self._session.propose(UpdateRecord(replace(self._proposed[program.id], region=region)), lambda _: None)
+
     def remove_departed(self) -> None:
         for program in list(self._departed):
             self._drop_program(program.id, is_charged=bool(program.acknowledged_count))
@@ -168,7 +190,7 @@ class RegionalKeeper(ProgramKeeper):
         return self._records.get(program_id)
 
     def _get_home(self, program_id: str) -> IntArray | None:
-        """Requests for the programs of one shard reach at most two regions, which bounds its connections."""
+        """The programs of one shard go to few regions, which bounds its connections."""
         return None
 
     def _is_current(self, record: CatalogEntry) -> bool:

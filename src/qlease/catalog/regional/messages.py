@@ -32,9 +32,10 @@ class RegionReport(msgspec.Struct, frozen=True):
 
 
 class SyncRegion(CatalogRequest, frozen=True, kw_only=True):
-    """-> RegionUpdate, or None unless `session` schedules the sender's region. An `epoch` of 0 offers to take it over.
+    """-> RegionUpdate if `session` schedules the sender's region, and otherwise the node that does, or None.
 
-    `batch` is an encoded `RegionBatch`. The `known_` fields are from the last update.
+    An `epoch` of 0 offers to take the region over. `batch` is an encoded `RegionBatch`.
+    The `known_` fields are from the last update.
     """
 
     session: int
@@ -53,6 +54,7 @@ class RegionUpdate(msgspec.Struct, frozen=True, kw_only=True):
     `records` are the region's own with a later revision, or at first all that it owns or holds. `holds` has the present
     placement of each that it holds. `other_counts` has the other regions' unfinished programs of users with a quota.
     `other_backlog` and `other_usage_s` are the sums of the others' reports, and answer a report with that part.
+    So do the `idle_regions`, in which no program waits.
     """
 
     epoch: int
@@ -71,6 +73,7 @@ class RegionUpdate(msgspec.Struct, frozen=True, kw_only=True):
     conditions: ClusterConditions | None
     other_backlog: Backlog | None
     other_usage_s: Usage | None
+    idle_regions: list[int]
 
 
 def compute_layout_digest(layout: Layout) -> int:

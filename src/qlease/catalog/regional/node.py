@@ -1,5 +1,6 @@
 """A node of the role `scheduler`. Callers find a region's active one as they find the leader of a replica group."""
 
+import logging
 from collections import Counter
 
 import msgspec
@@ -18,11 +19,11 @@ from qlease.model.errors import UnavailableError
 from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import SchedulerRequest, User
 from qlease.protocol.cluster_map import ClusterMap
-from qlease.protocol.layout import Layout, get_node_index
+from qlease.protocol.layout import Layout, get_node_index, get_role
 from qlease.protocol.node import Environment, Kind
 from qlease.raft.service import GetReplicaStatus, ReplicaStatus, fail_on_error
 from qlease.runtime.router import RoutedNode
-from qlease.runtime.rpc.requests import Reply, decode_request
+from qlease.runtime.rpc.requests import Forwarded, Reply, decode_forwarded, decode_request, encode_forwarded
 from qlease.scheduler.performance.network import Network
 from qlease.scheduler.placement.planner import load_policy
 from qlease.scheduler.reservations.program import ScheduledProgram
@@ -32,6 +33,11 @@ MAX_SILENCE_NS = SECOND
 # A report is sent on every second tick, and every fourth has the usage and the devices' loads.
 _REPORT_TICK_COUNT = 2
 _FULL_REPORT_PERIOD = 4
+# A scheduler that cannot reach a shard for this many ticks leaves its region to the standbys for this long.
+_MAX_CUT_TICK_COUNT = 8
+_RESIGNATION_NS = 5 * SECOND
+
+_logger = logging.getLogger(__name__)
 
 _request_decoder: msgspec.msgpack.Decoder[SchedulerRequest | GetReplicaStatus] = msgspec.msgpack.Decoder(
     SchedulerRequest | GetReplicaStatus
@@ -45,7 +51,7 @@ class SchedulerNode:
         self.environment = environment
         self.scheduler: Scheduler | None = None
         self._has_real_hosts = has_real_hosts
-        self._tick_count = self._report_count = 0
+        self._tick_count = self._report_count = self._cut_tick_count = 0
         self._client = create_client(environment, layout)
         self._load_layout(layout)
 
@@ -56,9 +62,9 @@ class SchedulerNode:
 
     def handle_message(self, sender: str, payload: bytes) -> None:
         if payload[0] == Kind.REQUEST:
-            request, reply = decode_request(self.environment, sender, payload, _request_decoder)
-            with fail_on_error(reply):
-                self._handle_request(request, reply)
+            self._accept_request(sender, payload, None)
+        elif payload[0] == Kind.FORWARDED:
+            self._handle_forwarded(sender, decode_forwarded(payload))
         elif payload[0] == Kind.CATALOG:
             self._session.request_sync()
         else:
@@ -67,6 +73,10 @@ class SchedulerNode:
     def advance(self) -> int:
         if not self._is_listed:
             return self.environment.read_clock() + 60 * SECOND
+        if self._cut_tick_count >= _MAX_CUT_TICK_COUNT and self._layout.coordinator_count > 1:
+            _logger.warning("resigning, because a shard that answers the catalog does not answer this node")
+            self._close_session()
+            self._open_session(round(_RESIGNATION_NS * self._time_scale))
         due_ns = self._advance_scheduler(self.scheduler) if self.scheduler else self.environment.read_clock() + SECOND
         return min(due_ns, self._session.advance(), self._client.advance())
 
@@ -98,6 +108,7 @@ class SchedulerNode:
         if update.other_usage_s is not None:
             dispatcher.shares.other_usage_s = update.other_usage_s
         self.scheduler.set_devices(update.devices)
+        self._keeper.pass_waiting_programs(update.idle_regions)
         if update.conditions is not None:
             self._apply_conditions(self.scheduler, update.conditions)
 
@@ -119,8 +130,9 @@ class SchedulerNode:
             )
         self._open_session()
 
-    def _open_session(self) -> None:
-        self._session = RegionSession(self.environment, self._layout, self._client, self)
+    def _open_session(self, delay_ns: int = 0) -> None:
+        self._session = RegionSession(self.environment, self._layout, self._client, self, delay_ns)
+        self._cut_tick_count = 0
         self._users: dict[str, User] = {}
         self._conditions: ClusterConditions | None = None
         self._tick_count = self._report_count = 0
@@ -156,6 +168,11 @@ class SchedulerNode:
         for shard, status in conditions.memory.items():
             if not keeper.is_following(shard):
                 keeper.memory.update_shard(shard, status, ())
+        # The leader lists the memory of the shards that it reaches.
+        is_cut = any(
+            keeper.is_following(shard) and not keeper.shards[shard].is_reachable for shard in conditions.memory
+        )
+        self._cut_tick_count = self._cut_tick_count + 1 if is_cut else 0
         scheduler.apply_conditions(conditions, TICK_NS * self._time_scale / SECOND)
 
     def _advance_scheduler(self, scheduler: Scheduler) -> int:
@@ -168,9 +185,28 @@ class SchedulerNode:
                 due_ns = min(due_ns, shard.renew_poll(now_ns))
         return now_ns if scheduler.decisions.has_work and self._conditions is not None else due_ns
 
+    def _handle_forwarded(self, sender: str, forwarded: Forwarded) -> None:
+        """A standby passes requests and responses between the active node and a caller that cannot reach it."""
+        is_peer, active_node = get_role(sender) == "scheduler", self._session.active_node
+        if is_peer and forwarded.payload[0] == Kind.RESPONSE:
+            self.environment.send(forwarded.caller, forwarded.payload)
+        elif is_peer:
+            self._accept_request(forwarded.caller, forwarded.payload, sender)
+        elif self.scheduler is None and active_node is not None and active_node != self.environment.name:
+            self.environment.send(active_node, encode_forwarded(sender, forwarded.payload))
+        else:
+            self._accept_request(sender, forwarded.payload, None)
+
+    def _accept_request(self, caller: str, payload: bytes, proxy: str | None) -> None:
+        request, reply = decode_request(self.environment, caller, payload, _request_decoder)
+        reply.proxy = proxy
+        with fail_on_error(reply):
+            self._handle_request(request, reply)
+
     def _handle_request(self, request: SchedulerRequest | GetReplicaStatus, reply: Reply) -> None:
         if isinstance(request, GetReplicaStatus):
-            reply.send(ReplicaStatus(None, self._session.epoch, self._is_serving, True, 0, 0))
+            leader = self._session.active_node if self.scheduler is None else None
+            reply.send(ReplicaStatus(leader, self._session.epoch, self._is_serving, True, 0, 0))
         elif not self._is_listed:
             raise UnavailableError(f"{self.environment.name} has been removed from the cluster")
         elif self.scheduler is not None and self._is_serving:

@@ -41,13 +41,14 @@ class _PendingChange(NamedTuple):
 
 
 class RegionSession:
-    """`epoch` is 0 while the node stands by."""
+    """`epoch` is 0 while the node stands by for `active_node`. It makes its first call after `delay_ns`."""
 
     def __init__(
-        self, environment: Environment, layout: Layout, client: RequestClient, listener: SessionListener
+        self, environment: Environment, layout: Layout, client: RequestClient, listener: SessionListener, delay_ns: int
     ) -> None:
         self.region = get_node_index(environment.name)
         self.epoch = 0
+        self.active_node: str | None = None
         self._environment = environment
         self._client = client
         self._listener = listener
@@ -60,7 +61,7 @@ class RegionSession:
         self._pending: list[_PendingChange] = []
         self._in_flight: list[_PendingChange] = []
         self._call_id: int | None = None
-        self._updated_ns = self._due_ns = environment.read_clock()
+        self._updated_ns = self._due_ns = self._first_call_ns = environment.read_clock() + delay_ns
         self._time_ns = 0
 
     @property
@@ -84,7 +85,7 @@ class RegionSession:
             self.request_sync()
 
     def request_sync(self) -> None:
-        self._due_ns = self._environment.read_clock()
+        self._due_ns = max(self._environment.read_clock(), self._first_call_ns)
 
     def advance(self) -> int:
         now_ns = self._environment.read_clock()
@@ -128,7 +129,7 @@ class RegionSession:
 
     def _send_request(self) -> None:
         self._call_id = self._client.call(
-            self._replicas, self._request, RegionUpdate | None, self._handle_result, _CALL_TIMEOUT_NS
+            self._replicas, self._request, RegionUpdate | str | None, self._handle_result, _CALL_TIMEOUT_NS
         )
 
     def _handle_result(self, update: object) -> None:
@@ -139,6 +140,8 @@ class RegionSession:
             self._send_request()
         elif last is not None:
             self._listener.handle_session_end()
+        else:
+            self.active_node = update if isinstance(update, str) else None
 
     def _follows(self, update: RegionUpdate, last: RegionUpdate) -> bool:
         """A deposed leader or a restored backup can answer from an earlier state."""

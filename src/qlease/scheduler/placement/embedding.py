@@ -19,6 +19,8 @@ _MIN_BEAM_WIDTH = 6
 _MAX_BEAM_WIDTH = 64
 _WIDE_BEAM_WIDTH = 320
 _MAX_EXCHANGE_COUNT = 48
+# Fewer exchanges are not worth their table, which takes cubic time.
+_MIN_EXCHANGE_COUNT = 4
 # The search counts only a part's heaviest edges; the exchanges count all.
 _MAX_NEIGHBOR_COUNT = 24
 _MAX_LOOKAHEAD_PART_COUNT = 12
@@ -164,10 +166,12 @@ def _select_least(scores: FloatArray, count: int) -> IntArray:
 def improve_by_exchanges(problem: EmbeddingProblem, assignment: IntArray) -> IntArray:
     """Repeatedly apply the best move of one part to a free processor, or exchange of two parts."""
     weights, distances = problem.weights, problem.distances
+    if (exchange_count := min(_MAX_EXCHANGE_COUNT, 1_000_000 // problem.part_costs.size)) < _MIN_EXCHANGE_COUNT:
+        return assignment
     parts = np.arange(len(assignment))
     # costs[i, q] is the cost of part i on processor q while all other parts stay.
     costs = problem.part_costs + np.einsum("ij,jq->iq", weights, distances[assignment])
-    for _ in range(min(_MAX_EXCHANGE_COUNT, 1_000_000 // costs.size)):
+    for _ in range(exchange_count):
         current = costs[parts, assignment]
         changes = costs - current[:, None]
         onto_parts = changes[:, assignment]

@@ -1,6 +1,6 @@
 """The default policy: embed the part graph where it adds the least to the durations of all programs."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
@@ -33,13 +33,7 @@ class LoadAwarePolicy(PlacementPolicy):
     """Minimizes the time that one step of the program takes, plus the time that it costs the other programs."""
 
     def choose_processors(self, request: PlacementRequest) -> Sequence[int]:
-        network, qubit_counts = request.network, request.demand.qubit_counts
-        fits = request.free_data_qubits >= max(qubit_counts)
-        link_load = request.utilization[: network.link_count]
-        if request.unusable_pairs:
-            region = get_whole_region(network)
-        else:
-            region = select_region(network, len(qubit_counts), fits, link_load, request.home_hop_counts)
+        qubit_counts, region = request.demand.qubit_counts, _select_request_region(request)
         part_costs = _compute_part_costs(request, region.processors)
         if len(qubit_counts) == 1:
             return [region.processors.item(part_costs.argmin())]
@@ -54,6 +48,9 @@ class LoadAwarePolicy(PlacementPolicy):
         problem = EmbeddingProblem(_build_weights(request), part_costs, distances, region.hop_counts, hop_price)
         processors: list[int] = region.processors[solve_embedding(problem)].tolist()
         return processors
+
+    def prepare_search(self, request: PlacementRequest) -> Iterator[None]:
+        yield from _select_request_region(request).build_tables(len(request.demand.qubit_counts))
 
     def choose_neighbors(
         self, request: PlacementRequest, region: Region, part_costs: FloatArray
@@ -108,6 +105,14 @@ class _EdgePrices:
         """Return a lower bound on the price of an edge with two or more hops."""
         latency_s = 2 * self.delays_s.min() + self.mean_pair_s
         return float(2 * self.hop_s.min() - self.penalty_s + self.latency_price * latency_s**2)
+
+
+def _select_request_region(request: PlacementRequest) -> Region:
+    network, qubit_counts = request.network, request.demand.qubit_counts
+    if request.unusable_pairs:
+        return get_whole_region(network)
+    fits, link_load = request.free_data_qubits >= max(qubit_counts), request.utilization[: network.link_count]
+    return select_region(network, len(qubit_counts), fits, link_load, request.home_hop_counts)
 
 
 def _compute_idle_hop_price_s(network: Network) -> float:

@@ -162,6 +162,8 @@ def _apply_policy(policy: PlacementPolicy, request: PlacementRequest) -> Steps[P
 
 def _build_plan(policy: PlacementPolicy, request: PlacementRequest) -> Steps[Plan]:
     demand = request.demand
+    if demand.pinned_processors is None and is_costly_to_plan(demand):
+        yield from policy.prepare_search(request)
     processors = demand.pinned_processors or _choose_processors(policy, request)
     if len(processors) > 16:
         yield

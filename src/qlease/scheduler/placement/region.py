@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -56,6 +57,12 @@ class Region:
         self.unusable_pairs, self.is_link_unusable = np.flatnonzero(is_unusable), is_unusable[tuple(self.link_ends)]
         self._get_layer = functools.cache(self._build_layer)
 
+    def build_tables(self, part_count: int) -> Iterator[None]:
+        """Fill the caches of `compute_route_prices`, one step for each."""
+        for hop_count in range(1, min(_choose_exact_hop_count(part_count), self.max_hop_count) + 1):
+            yield
+            self._get_layer(hop_count)
+
     def compute_route_prices(self, link_prices: FloatArray, part_count: int) -> FloatArray:
         """Return the price of the cheapest route with the fewest hops between each two processors.
 
@@ -63,7 +70,7 @@ class Region:
         A good embedding of `part_count` parts has few long routes. Their price is an estimate: the highest exact one
         plus a mean link price for each further hop.
         """
-        exact_hop_count = min(max(part_count // 3, _MIN_EXACT_HOP_COUNT), _MAX_EXACT_HOP_COUNT)
+        exact_hop_count = _choose_exact_hop_count(part_count)
         prices = np.where(self.hop_counts.ravel() > 0, np.inf, 0.0)
         max_price = 0.0
         for hop_count in range(1, min(exact_hop_count, self.max_hop_count) + 1):
@@ -79,7 +86,7 @@ class Region:
     def _build_layer(self, hop_count: int) -> _Layer:
         size = len(self.processors)
         tails, heads = np.concatenate([self.link_ends, self.link_ends[::-1]], axis=1)
-        is_last_hop = (self.hop_counts[:, tails] == hop_count - 1) & (self.hop_counts[:, heads] == hop_count)
+        is_last_hop = (self.hop_counts == hop_count - 1)[:, tails] & (self.hop_counts == hop_count)[:, heads]
         sources, arcs = np.nonzero(is_last_hop)
         return _Layer(sources * size + heads[arcs], sources * size + tails[arcs], arcs % len(self.links))
 
@@ -101,14 +108,20 @@ class Region:
 
     def _compute_route_delays_s(self) -> FloatArray:
         """Return the least propagation delay between each two processors, over those that can swap."""
-        size = len(self.processors)
+        size, link_delays_s = len(self.processors), self._network.link_delay_s[self.links]
+        if len(np.unique(link_delays_s)) == 1 and all(self._network.can_swap):
+            return np.where(self.hop_counts < UNREACHABLE, self.hop_counts * link_delays_s[0], np.inf)
         tails, heads = np.concatenate([self.link_ends, self.link_ends[::-1]], axis=1).astype(np.int32)
-        delays_s = np.tile(self._network.link_delay_s[self.links], 2) + _MIN_DELAY_S
+        delays_s = np.tile(link_delays_s, 2) + _MIN_DELAY_S
         # A processor that cannot swap is entered at a second vertex, which no arc leaves.
         targets = np.arange(size, dtype=np.int32) + np.int32(size) * ~np.array(self._network.can_swap)[self.processors]
         graph = csr_array((delays_s, (tails, targets[heads])), shape=(2 * size, 2 * size))
         route_delays_s: FloatArray = shortest_path(graph, "D", indices=np.arange(size))[:, targets]
         return route_delays_s
+
+
+def _choose_exact_hop_count(part_count: int) -> int:
+    return min(max(part_count // 3, _MIN_EXACT_HOP_COUNT), _MAX_EXACT_HOP_COUNT)
 
 
 class _Neighborhoods:
@@ -135,6 +148,8 @@ class _Neighborhoods:
         self._links = np.fromiter(itertools.chain.from_iterable(links), np.intp)
         self._fixed_loads = _UNAVAILABLE_LOAD * self._average_links((~network.is_link_available).astype(float))
         self.get_small_region = functools.cache(functools.partial(self.build_region, size=REGION_SIZE))
+        # Only small regions are worth their memory, but the steps of one search share a large one.
+        self.get_large_region = functools.lru_cache(1)(self.build_region)
 
     def compute_loads(self, link_load: FloatArray) -> FloatArray:
         """Return the mean load around each of `centers`."""
@@ -168,8 +183,7 @@ def select_region(
         loads += HOME_HOP_LOAD * home_hop_counts[cover.centers]
     center = cover.centers.item(np.where(fits[cover.centers], loads, np.inf).argmin())
     while size * 4 // 3 < len(network.members):
-        # Only small regions are worth their memory.
-        region = cover.get_small_region(center) if size == REGION_SIZE else cover.build_region(center, size)
+        region = cover.get_small_region(center) if size == REGION_SIZE else cover.get_large_region(center, size)
         if np.count_nonzero(fits[region.processors]) >= part_count:
             return region
         size *= 2
