@@ -69,6 +69,21 @@ def test_counts_have_their_binomial_error(testbed, partition, shots):
     assert_scatter_is_binomial([job.result().counts for job in jobs], shots)
 
 
+@pytest.mark.parametrize(
+    ("fields", "hop_count", "shots", "options"),
+    [
+        ({"memory_coherence_ms": 100}, 1, 1024, {"purification_rounds": 2}),
+        ({"t2_ms": 400}, 2, 128, {"cutoff_ms": 0.01}),
+    ],
+)
+def test_counts_have_their_binomial_error_with_retries_and_rounds(fields, hop_count, shots, options):
+    testbed = TestbedSpec(3, ((0, 1), (1, 2)), coordinator_round_trip_ms=(2, 2), **fields)
+    cluster, circuit = VirtualCluster(testbed, seed=1), measure_in_x_basis(build_bell_pair()).assign_parameters([0])
+    options = {"partition": [0, hop_count], "pinned": True, "shots": shots, **options}
+    results = [cluster.submit(circuit, **options).result() for _ in range(REPETITION_COUNT)]
+    assert_scatter_is_binomial([result.counts for result in results], shots)
+
+
 @pytest.mark.parametrize(("testbed", "partition", "shots"), CASES.values(), ids=CASES)
 def test_sampler_shots_have_their_binomial_error(testbed, partition, shots):
     sampler = qlease.SamplerV2(create_backend(testbed, partition=partition, pinned=True))

@@ -10,6 +10,7 @@ import math
 from collections.abc import Sequence
 
 from qlease.compiler.hop_cost import estimate_max_hop_count
+from qlease.compiler.retry_model import estimate_retries
 from qlease.model.fidelity import compute_pair_fidelity
 from qlease.model.program import Demand
 from qlease.model.testbed import LinkSpec, QubitNoise, Testbed
@@ -25,8 +26,11 @@ def estimate_shot_correlation(demand: Demand, testbed: Testbed) -> float:
         links = tuple(testbed.links[index] for index in indices)
     # Given an exponential wait, the errors have a Poisson distribution. If their mean is m, the squared maximal
     # correlation of the two is m / (1 + m), and independent waits together have the largest of their values.
-    error_count = _sum_error_rates(demand, testbed) * _estimate_wait_dispersion_ns(links, hop_count, testbed)
-    return min(error_count / (1 + error_count) + _estimate_storage_correlation(links, hop_count, testbed), 1.0)
+    retries = estimate_retries(demand.options, links, hop_count, testbed)
+    dispersion_ns = _estimate_wait_dispersion_ns(links, hop_count, testbed) + retries.dispersion_ns
+    error_count = _sum_error_rates(demand, testbed) * dispersion_ns
+    storage_correlation = _estimate_storage_correlation(links, hop_count, retries.round_count, testbed)
+    return min(error_count / (1 + error_count) + storage_correlation, 1.0)
 
 
 @functools.lru_cache(maxsize=8)
@@ -68,14 +72,23 @@ def _estimate_wait_dispersion_ns(links: Sequence[LinkSpec], hop_count: int, test
     return dispersion_ns + attempt_ns * (1 / max(probability ** (hop_count - 1), 1e-12) - 1)
 
 
-def _estimate_storage_correlation(links: Sequence[LinkSpec], hop_count: int, testbed: Testbed) -> float:
-    """Return the correlation of one remote gate's pair error. A pair of one hop is measured without a random wait."""
-    scale_ns = min(math.sqrt(max(map(_compute_generation_variance, links))), testbed.lifetime_ns)
+def _estimate_storage_correlation(
+    links: Sequence[LinkSpec], hop_count: int, round_count: int, testbed: Testbed
+) -> float:
+    """Return the correlation of one remote gate's pair error. A lone pair is measured without a random wait."""
+    scale_ns = math.sqrt(max(map(_compute_generation_variance, links)))
+    if round_count:
+        # Even a link without random waits repeats failed rounds.
+        scale_ns = max(link.mean_generation_ns for link in links) * 2**round_count
+    scale_ns = min(scale_ns, testbed.lifetime_ns)
     # While `count` pairs wait with both halves, the next of the other hops heralds after an exponential time.
     terms_ns = [2 * count * scale_ns / (hop_count - count) for count in range(1, hop_count)]
+    # A kept input waits with both halves for the other, which has half of the hop's pairs.
+    terms_ns += [scale_ns] * hop_count * (round_count > 0)
     if not any(terms_ns):
         return 0.0
-    fidelities = [max(link.initial_fidelity for link in links)] * hop_count
+    # Purification may leave storage as the only source of an error.
+    fidelities = [1.0 if round_count else max(link.initial_fidelity for link in links)] * hop_count
     fidelity = compute_pair_fidelity(fidelities, sum(terms_ns), testbed.coherence_ns)
     # The fidelity falls by at most 3/4 per coherence time.
     variance = sum((0.75 * term_ns / testbed.coherence_ns) ** 2 for term_ns in terms_ns)

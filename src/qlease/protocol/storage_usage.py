@@ -6,6 +6,7 @@ from typing import Final
 import msgspec
 
 from qlease.model.program import Demand
+from qlease.model.purification import MAX_PAIR_COUNT
 from qlease.protocol.blobs import PackedBlob
 
 # The row `program/ID`, which cannot hold its own size, and the indexes by which it is listed.
@@ -36,7 +37,9 @@ def estimate_disk_bytes(demands: Iterable[Demand]) -> int:
     return sum(
         demand.output_bytes
         + _DISK_BYTES_PER_OPERATION * demand.operation_count
-        + _DISK_BYTES_PER_REMOTE_OPERATION * demand.remote_operation_count
+        + _DISK_BYTES_PER_REMOTE_OPERATION
+        * demand.remote_operation_count
+        * (MAX_PAIR_COUNT if demand.options.may_purify else 1)
         for demand in demands
     )
 

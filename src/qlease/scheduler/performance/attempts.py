@@ -3,28 +3,13 @@
 import math
 from collections.abc import Sequence
 from itertools import accumulate, pairwise
-from typing import NamedTuple
 
 from scipy.special import gammainc
 
 from qlease.model.swapping import Swapping, compute_sequential_window_ns
 from qlease.model.testbed import LinkSpec, Testbed
 from qlease.model.timing import RouteTiming
-
-
-class Generation(NamedTuple):
-    """All hops herald within their windows, the narrowest of which is `window_ns`, with `probability`.
-
-    The times count from the orders: `heralds_ns` by hop, `swaps_ns` until each processor between the ends has both
-    halves, and `end_ns` until the last herald or the cutoff. Each link generates for `busy_ns`.
-    """
-
-    window_ns: int
-    probability: float
-    heralds_ns: list[float]
-    swaps_ns: list[float]
-    end_ns: float
-    busy_ns: list[float]
+from qlease.scheduler.performance.generation import Generation
 
 
 def list_pool_trips_ns(testbed: Testbed, route: Sequence[int], timing: RouteTiming, commit_ns: int) -> list[int]:

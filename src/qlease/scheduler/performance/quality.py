@@ -15,7 +15,7 @@ from qlease.model.purification import MAX_ROUND_COUNT, compute_state_fidelity, d
 from qlease.model.swapping import PairQuality, Swapping
 from qlease.model.testbed import LinkSpec, Testbed
 from qlease.model.timing import compute_route_timing
-from qlease.scheduler.performance.attempts import Generation
+from qlease.scheduler.performance.generation import Generation
 
 Floats = NDArray[Any]
 

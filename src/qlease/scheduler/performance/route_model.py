@@ -16,12 +16,12 @@ from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.model.timing import RouteTiming, compute_route_timing
 from qlease.protocol.pooling import compute_margin_ns
 from qlease.scheduler.performance.attempts import (
-    Generation,
     compute_booking_interval_ns,
     list_pool_trips_ns,
     model_parallel_generation,
     model_sequential_generation,
 )
+from qlease.scheduler.performance.generation import Generation
 from qlease.scheduler.performance.link_rate import compute_link_factor
 from qlease.scheduler.performance.quality import describe_quality_defect, sample_generation
 from qlease.scheduler.performance.round_trips import RoundTrips
