@@ -38,7 +38,7 @@ class PlacementRequest:
 
     @functools.cached_property
     def swapping(self) -> Swapping:
-        return self.network.model.choose_program_swapping(self.demand)
+        return self.network.model.choose_swapping(self.demand)
 
     @functools.cached_property
     def router(self) -> LoadAwareRouter:

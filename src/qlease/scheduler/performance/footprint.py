@@ -98,7 +98,7 @@ class FootprintBuilder:
         self._demand = demand
         self._processors = processors
         self._model = network.model if demand.deadline_s is None else network.model.guaranteed
-        self._swapping = network.model.choose_program_swapping(demand)
+        self._swapping = network.model.choose_swapping(demand)
         self._passed_processors = set(processors)
         self._works_s: defaultdict[int, float] = defaultdict(float)
         # By route, the time of one operation and the number of those.

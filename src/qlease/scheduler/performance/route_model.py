@@ -3,10 +3,9 @@
 import functools
 import math
 from collections.abc import Sequence
-from itertools import chain
 from typing import NamedTuple
 
-from qlease.model.program import Demand, Placement, RunOptions
+from qlease.model.program import Demand, RunOptions
 from qlease.model.purification import count_required_slots
 from qlease.model.settings import Settings
 from qlease.model.slots import build_backbone_testbed, compute_booking_limit, compute_slot_share, count_backbone_slots
@@ -102,8 +101,7 @@ class RouteModel:
         self.settings = settings
         self.round_trips = RoundTrips(testbed)
         self.margin_ns = compute_margin_ns(testbed, settings) if settings.is_pooling else 0
-        self.choose_swapping = functools.partial(choose_swapping, testbed, settings)
-        self.default_swapping = self.choose_swapping(RunOptions())
+        self.default_swapping = choose_swapping(testbed, settings, RunOptions())
         self._get_booking_limit = functools.cache(functools.partial(compute_booking_limit, testbed))
         self._get_link_factor = functools.cache(functools.partial(compute_link_factor, testbed, settings))
         self._get_profile = functools.lru_cache(_CACHED_ROUTE_COUNT)(self._choose_profile)
@@ -113,21 +111,12 @@ class RouteModel:
         """The model for deadlines. With regions, any run may be left with half of each processor's slots."""
         return self if self.region_count == 1 else RouteModel(build_backbone_testbed(self.testbed), self.settings)
 
-    def choose_program_swapping(self, demand: Demand) -> Swapping:
+    def choose_swapping(self, demand: Demand) -> Swapping:
         """A wide program queues behind itself, and a deadline must hold when others arrive."""
         swapping = choose_swapping(self.testbed, self.settings, demand.options, demand.pair_noise)
         if swapping.quality and (demand.deadline_s is not None or demand.parallelism >= 2):
             return swapping._replace(quality=swapping.quality._replace(is_contended=True))
         return swapping
-
-    def has_usable_routes(self, demand: Demand, placement: Placement) -> bool:
-        """Return whether a placement from an earlier version of the testbed can stay, with its numbers of rounds."""
-        swapping, round_counts = (
-            self.choose_program_swapping(demand),
-            chain.from_iterable(placement.purification_rounds),
-        )
-        profiles = (self.get_profile(route, swapping) for routes in placement.routes for route in routes)
-        return all(profile.is_usable and profile.round_count == next(round_counts, 0) for profile in profiles)
 
     def get_profile(self, route: Route, swapping: Swapping | None = None) -> RouteProfile:
         is_default = swapping is None or (len(route) == 2 and swapping.quality is None)

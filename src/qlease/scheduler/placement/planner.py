@@ -127,7 +127,7 @@ def measure_placement(network: Network, demand: Demand, placement: Placement) ->
 
 def has_usable_routes(network: Network, demand: Demand, placement: Placement) -> bool:
     """Return whether the routes and rounds of `placement` suit `network`, which may have a later testbed."""
-    swapping = network.model.choose_swapping(demand.options, demand.pair_noise)
+    swapping = network.model.choose_swapping(demand)
     return placement.purification_rounds == _choose_rounds(network, demand, placement.routes) and all(
         all(network.can_swap[index] for index in route[1:-1]) and network.model.get_profile(route, swapping).is_usable
         for route in itertools.chain(*placement.routes)
@@ -188,7 +188,7 @@ def _build_plan(policy: PlacementPolicy, request: PlacementRequest) -> Steps[Pla
 def _choose_rounds(network: Network, demand: Demand, routes: Sequence[Sequence[Route]]) -> tuple[tuple[int, ...], ...]:
     if not demand.options.may_purify:
         return ()
-    swapping = network.model.choose_swapping(demand.options, demand.pair_noise)
+    swapping = network.model.choose_swapping(demand)
     return tuple(tuple(network.model.get_profile(route, swapping).round_count for route in edge) for edge in routes)
 
 
