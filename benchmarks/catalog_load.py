@@ -190,8 +190,8 @@ class ModelShard:
             wait_ns = request.wait_ms * MILLISECOND * (request.revision == self._revision)
             self._call_later(max(wait_ns, SHARD_COMMIT_NS), self._answer_poll, reply)
         elif isinstance(request, ledger_api.GetDemand):
-            program = self.programs[request.program_id]
-            self._send(reply, ledger_api.ProgramDemand(program.user, program.demand))
+            if program := self.programs.get(request.program_id):
+                self._send(reply, ledger_api.ProgramDemand(program.user, program.demand))
         else:
             self._call_later(SHARD_COMMIT_NS, self.place_program, request)
             self._call_later(SHARD_COMMIT_NS, self._send, reply, None)

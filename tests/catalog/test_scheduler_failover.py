@@ -84,3 +84,15 @@ def test_scheduler_that_cannot_reach_a_shard_leaves_its_region_to_a_standby():
     for _ in range(3):
         cluster.submit(build_program((0, 1), 1))
     assert max(cluster.finish_programs()) < 8
+
+
+def test_new_catalog_leader_of_many_shards_opens_connections_only_to_their_leaders():
+    cluster = RegionalCluster(coordinator_count=3, shard_count=9)
+    cluster.run_for(3)
+    catalog, hosts = cluster.groups[0], cluster.simulator.hosts
+    cluster.crash_node(cluster.find_leader(catalog))
+    for name in catalog:
+        hosts[name].sent_counts.clear()
+    cluster.run_for(2)
+    contacted_names = {name for name in hosts[cluster.find_leader(catalog)].sent_counts if name.startswith("ledger")}
+    assert contacted_names == set(map(cluster.find_leader, cluster.groups[1:]))

@@ -1,5 +1,6 @@
 """Seeded testbeds and mixes of programs with and without deadlines. Run this module for the shares over many seeds."""
 
+import itertools
 import math
 import sys
 from concurrent.futures import ProcessPoolExecutor
@@ -9,14 +10,17 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from qlease.catalog.regional.messages import TAKEOVER_NS
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.model.time_units import SECOND
+from qlease.protocol.assignment import MIN_REGIONAL_SLOT_COUNT
 from qlease.protocol.catalog_api import EstimateProgram
 from qlease.protocol.estimates import AdmissionEstimate
+from qlease.protocol.scheduler_choice import SchedulerChooser
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 
 PROGRAM_COUNT = 12
@@ -67,15 +71,21 @@ def generate_submission(random, processor_count):
     )
 
 
-def run_mix(seed, coordinator_count=1):
+def run_mix(seed, coordinator_count=1, region_count=1):
     """Half of the programs have a deadline of 1.25 to 20 times their estimate on the idle testbed.
 
-    With several coordinators, the leaders of the catalog and of the shard crash once.
+    With several coordinators, the leaders of the catalog and of the shard crash once. Several regions have their
+    own schedulers, of which one then crashes too.
     """
     random = Random(seed)
     spec, settings = generate_testbed(random), Settings(max_running_programs=random.choice([3, 400, 400]))
     layout = build_layout(spec, random.choice([1, 2]), coordinator_count=coordinator_count, settings=settings)
-    cluster = SimulatedCluster(layout, seed)
+    if region_count > 1:
+        spec = replace(spec, communication_qubits=max(spec.communication_qubits, MIN_REGIONAL_SLOT_COUNT))
+        region_count = min(region_count, spec.processor_count // 2)
+        fields = {"coordinator_count": coordinator_count, "settings": settings, "has_regional_schedulers": True}
+        layout = build_layout(spec, 1 + 2 * region_count, True, region_count, **fields)
+    cluster, chooser = SimulatedCluster(layout, seed), SchedulerChooser()
     cluster.wait_until_ready()
     programs = []
     for _ in range(PROGRAM_COUNT):
@@ -83,10 +93,13 @@ def run_mix(seed, coordinator_count=1):
         program = compile_submission(submission, cluster.testbed)
         factor = random.choice([1.25, 1.5, 2, 4, 20]) if random.random() < 0.5 else None
         try:
-            estimate = cluster.call(cluster.groups[0], EstimateProgram(program.demand), AdmissionEstimate)
+            request = EstimateProgram(program.demand)
+            call = partial(cluster.client.call, request=request, response_type=AdmissionEstimate)
+            estimate = cluster.client.run_task(chooser.call_scheduler(call, layout, request), 30 * SECOND)
         except ProgramRefusedError:
             continue
-        programs.append(replace(submission, deadline_s=factor and factor * estimate.duration_s))
+        takeover_s = (layout.has_regional_schedulers and coordinator_count > 1) * TAKEOVER_NS / SECOND
+        programs.append(replace(submission, deadline_s=factor and factor * estimate.duration_s + takeover_s))
     for program in programs:
         at_ns = cluster.time_ns + round(random.uniform(0, ARRIVAL_WINDOW_S) * SECOND)
         cluster.submit(program, f"user-{random.randrange(3)}", at_ns=at_ns)
@@ -94,6 +107,8 @@ def run_mix(seed, coordinator_count=1):
         cluster.simulator.run_for(round(random.uniform(1, ARRIVAL_WINDOW_S) * SECOND))
         for group in cluster.groups:
             cluster.crash_node(cluster.find_leader(group))
+        if layout.has_regional_schedulers:
+            cluster.crash_node(layout.rank_schedulers(random.randrange(layout.region_count))[0])
     cluster.run_until_done(300 * SECOND)
     defects = []
     for index, status in enumerate(job.status for job in cluster.jobs):
@@ -107,9 +122,9 @@ def run_mix(seed, coordinator_count=1):
 
 
 if __name__ == "__main__":
-    first_seed, end_seed, coordinator_count = map(int, sys.argv[1:])
+    first_seed, end_seed, *counts = map(int, sys.argv[1:])
     with ProcessPoolExecutor(4) as pool:
-        outcomes = pool.map(partial(run_mix, coordinator_count=coordinator_count), range(first_seed, end_seed))
+        outcomes = pool.map(run_mix, range(first_seed, end_seed), *map(itertools.repeat, counts))
         counts = list(zip(*outcomes, strict=True))
     all_defects = [defect for defects in counts[3] for defect in defects]
     print(*all_defects, sep="\n")

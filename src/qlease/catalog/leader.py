@@ -41,6 +41,8 @@ _FIRST_STATUS_TICK_COUNT = 8
 # Each election or search for a leader opens connections, which cause more stalls; see journal/scaling.md.
 _MANY_SHARDS_COUNT = 48
 _MANY_SHARDS_TIMEOUT_FACTOR = 3
+# With more shards, a new leader's probes of all their replicas would open so many connections that it loses its term.
+_MAX_PROBED_SHARD_COUNT = 8
 _SHARD_OUTAGE_TICK_COUNT = 12
 # A log entry costs more than its commands, and programs take longer on a loaded testbed. So each unfinished program
 # lengthens the time between entries.
@@ -71,7 +73,9 @@ def compute_status_delay_ns(layout: Layout) -> int:
 
 def create_client(environment: Environment, layout: Layout) -> RequestClient:
     probe_interval_ns = compute_probe_interval_ns(compute_election_timeout_ms(layout))
-    return RequestClient(environment, probe_interval_ns, tries_first_replica=has_many_shards(layout))
+    return RequestClient(
+        environment, probe_interval_ns, tries_first_replica=layout.shard_count > _MAX_PROBED_SHARD_COUNT
+    )
 
 
 def build_route_model(layout: Layout, has_real_hosts: bool, own_region: int | None = None) -> RouteModel:

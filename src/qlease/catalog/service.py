@@ -57,14 +57,17 @@ from qlease.protocol.node import Environment, Kind
 from qlease.protocol.ordering import GetChangeCount
 from qlease.raft.service import GetReplicaStatus, ReplicatedService
 from qlease.runtime.map_follower import MapFollower
-from qlease.runtime.rpc.requests import Reply
+from qlease.runtime.rpc.requests import Reply, encode_request
 from qlease.scheduler.admission.memory import sum_user_limits
 from qlease.scheduler.placement.planner import load_policy
+from qlease.scheduler.placement.region import MAX_FULL_SEARCH_SIZE
 from qlease.storage.replica_storage import Storage
 
 # A refusal costs far less than the retransmissions of a request that waits, and no lease depends on this event loop.
 # With a shard's shorter slice, overload collapses the catalog; see journal/fair-share.md.
 _REQUEST_SLICE_NS = 8 * MILLISECOND
+# A follower contacts each node once per this many hints, which is well within a connection's idle timeout.
+_CONTACT_CYCLE_LENGTH = 20
 
 _Request = (
     CreateUser
@@ -123,6 +126,7 @@ class CatalogService(ReplicatedService):
         self._status_builder = StatusBuilder()
         self._refusal_log = RefusalLog()
         self._hints, self._hints_expiry_ns = LeaderHints(), 0
+        self._hint_count = 0
         replicas, preferred_leader = _choose_members(layout)
         super().__init__(
             environment,
@@ -278,11 +282,20 @@ class CatalogService(ReplicatedService):
                 self._hints_expiry_ns = self.environment.read_clock() + self._model.testbed.scale_host_duration(
                     MAX_HINT_AGE_NS
                 )
+                self._contact_nodes(message)
             case ReplayRequest() if self.replica.applied_index >= message.applied_index:
                 if (response := build_replay_response(self.state)) is not None:
                     send_message(self.environment, sender, response)
             case ReplayResponse() if self._upgrade is not None:
                 self._upgrade.handle_response(sender, message)
+
+    def _contact_nodes(self, hints: LeaderHints) -> None:
+        """Keep connections open on a large testbed, so that a takeover does not start with a handshake for each."""
+        if self._layout.testbed.processor_count > MAX_FULL_SEARCH_SIZE:
+            self._hint_count += 1
+            names = [*sorted(hints.shard_leaders), *self._layout.list_schedulers()]
+            for name in names[self._hint_count % _CONTACT_CYCLE_LENGTH :: _CONTACT_CYCLE_LENGTH]:
+                self.environment.send(name, encode_request(0, GetReplicaStatus()))
 
     def _get_retention(self, leader: CatalogLeader) -> Retention:
         retention = self.state.administration.retention
