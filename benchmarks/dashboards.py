@@ -26,7 +26,7 @@ from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.handle import ClusterHandle
 from qlease.model.program import ProgramStatus, Submission
 
-WARM_UP_S = 3
+WARM_UP_S = 6
 
 
 async def run_programs(gateways: GatewayGroup, tokens: list[str], gate_count: int, finished_ids: list[str]) -> None:
