@@ -7,6 +7,7 @@ import qlease
 from tests.client.libraries.distributions import SHOTS, assert_distribution
 
 pytket = pytest.importorskip("pytket")
+pauli = pytest.importorskip("pytket.pauli")
 sympy = pytest.importorskip("sympy")
 
 
@@ -26,7 +27,7 @@ def add_layers(gates):
 
 
 def build_box():
-    return pytket.circuit.PauliExpBox([pytket.pauli.Pauli.X, pytket.pauli.Pauli.Y, pytket.pauli.Pauli.Z], 0.3)
+    return pytket.circuit.PauliExpBox([pauli.Pauli.X, pauli.Pauli.Y, pauli.Pauli.Z], 0.3)
 
 
 @pytest.mark.parametrize(
