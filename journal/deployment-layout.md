@@ -90,12 +90,23 @@ programs on the old devices.
 
 | `reference`, 24 hosts | Estimate | Measured |
 |---|---|---|
-| `adjacent` | 68,955, by the controller | 68,404 |
+| `adjacent` | 68,581, by the controller | 68,404 |
 | `pinned` | 7,924, by the links | 7,260; 8,427; 8,815 |
 | `mixed` | 51,113, by the links | Not at its peak. One machine makes 50,800 to 51,500 |
 
 **These are the runs that the costs were fitted to**, so they show no more than a consistent fit. The costs per swap and per small program come from one machine, doubled for those hosts.
 A regional controller is assumed to cost what the single one does for its share, and the backbone what that one does for the pinned routes that cross a border.
+
+A run of `service --scale 0.2` on `large` and 100 hosts then showed that the first fit was 20 to 40% too low there, because nodes with more peers send more frames. I raised the frames of every role but the gateway.
+In that run every gateway still pinged every node, which I put at 0.07 of each host and 0.2 of a gateway. The costs below are therefore fitted too, and the planner does not model peers.
+
+| Share of a host | First fit | Second fit | Measured, with the pings |
+|---|---|---|---|
+| Shard leader | 0.58 | 0.66 | 0.8 |
+| Regional controller; backbone | 0.47; 0.38 | 0.55; 0.55 | 0.65; 0.5 |
+| Executor | 0.28 | 0.33 | 0.4 |
+| Relay | 0.27 | 0.35 | 0.45 |
+| Gateway; sampler | 0.29; 0.23 | 0.29; 0.28 | 0.47; 0.4 |
 
 ## Unequal hosts
 

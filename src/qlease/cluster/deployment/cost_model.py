@@ -74,11 +74,11 @@ class RoleCost(NamedTuple):
         return Cost(operation_s * share, self.frame_cores / MAX_UNBATCHED_GOODPUT * share, self.frame_cores)
 
 
-CONTROLLER_COST: Final = RoleCost(0.22, 9e-6, 6e-6, 0.8e-3)
-EXECUTOR_COST: Final = RoleCost(0.2, 10e-6, 4e-6, 2e-3)
+CONTROLLER_COST: Final = RoleCost(0.3, 7.6e-6, 6e-6, 1.2e-3)
+EXECUTOR_COST: Final = RoleCost(0.25, 10e-6, 4e-6, 2e-3)
 # `frame_cores` is per executor that the relay serves.
-RELAY_COST: Final = RoleCost(0.15, 3e-6, 2e-6)
-LEADER_COST: Final = RoleCost(0.42, 10e-6, 2e-6, 4e-3)
+RELAY_COST: Final = RoleCost(0.2, 3e-6, 2e-6)
+LEADER_COST: Final = RoleCost(0.48, 10e-6, 2e-6, 5e-3)
 FOLLOWER_COST: Final = RoleCost(0.12, 1.5e-6, 0.4e-6, 1.2e-3)
 # A region's scheduler costs as much for a program, and the catalog's leader then only commits its batches.
 SCHEDULING_LEADER_COST: Final = RoleCost(0.28, program_s=4e-3)
@@ -87,7 +87,7 @@ STANDBY_SCHEDULER_COST: Final = RoleCost(0.01)
 CATALOG_LEADER_COST: Final = RoleCost(0.4, program_s=0.2e-3)
 CATALOG_FOLLOWER_COST: Final = RoleCost(0.06, program_s=0.05e-3)
 GATEWAY_COST: Final = RoleCost(0.05, 5e-6, program_s=24e-3)
-SAMPLER_COST: Final = RoleCost(0.02, 1.2e-6, program_s=10e-3)
+SAMPLER_COST: Final = RoleCost(0.03, 1.2e-6, program_s=13e-3)
 
 
 class HostLimit(NamedTuple):
