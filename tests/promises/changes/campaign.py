@@ -27,7 +27,7 @@ from qlease.client.client import Client
 from qlease.cluster.changes import fetch_map, fetch_progress
 from qlease.cluster.launcher import open_cluster
 from qlease.model.errors import QleaseError
-from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.model.testbed import BUILT_IN_TESTBEDS, TestbedSpec, build_grid_links
 from qlease.model.testbed_file import write_testbed
 from tests.promises.changes.hosts import LoopbackDeployment, pause_object_store
 from tests.promises.changes.storage_load import StorageRecorder, check_storage_record
@@ -37,6 +37,8 @@ from tests.promises.recorder import Recorder
 RECOVERY_TIMEOUT_S = 120
 REPAIR_AFTER_S = 15
 MAX_SHARD_COUNT = 4
+# This has two regions from seven workers on.
+REGIONAL_TESTBED = TestbedSpec(processor_count=130, links=build_grid_links(10, 13))
 CHANGES = ("coordinators", "shards", "workers", "services", "settings", "testbed", "upgrade", "abort")
 CHANGES += ("remove_host", "remove_worker_host", "repair", "lost_host")
 HOST_FAULTS = ("kill", "reboot", "pause", "partition", "one-way partition", "partial partition", "stutter")
@@ -52,7 +54,9 @@ class Campaign:
     def __init__(self, options):
         self.options, self.random = options, Random(options.seed)
         self.deployment = LoopbackDeployment(options.directory.absolute(), options.subnet)
-        self.testbed = replace(BUILT_IN_TESTBEDS["small"], time_scale=options.time_scale)
+        testbed = REGIONAL_TESTBED if options.regions else BUILT_IN_TESTBEDS["small"]
+        self.testbed = replace(testbed, time_scale=options.time_scale)
+        self.worker_counts = (7, 8, 2) if options.regions else (3, 1, 2, 4)
         self.outages, self.counts, self.recorders, self.dead_hosts = [], collections.Counter(), [], set()
         self.update_times, self.coordinator_hosts = {}, []
 
@@ -67,7 +71,8 @@ class Campaign:
         status, output = deployment.run_command(
             *("cluster", "plan", "--inventory", root / "hosts.toml", "--output", deployment.plan_directory),
             *("--testbed", root / "testbed.toml", "--no-tls", "--base-port", 13700, "--compilers", 1),
-            *("--coordinators", 3, "--shards", 1, "--workers", 3, "--spares", 0),
+            *("--coordinators", 3, "--shards", 1, "--workers", self.worker_counts[0], "--spares", 0),
+            "--regional-schedulers" if self.options.regions else "--no-regional-schedulers",
             *("--set", f"repair_after_s={REPAIR_AFTER_S}"),
         )
         assert status == 0, output
@@ -159,12 +164,13 @@ class Campaign:
         return self.prepare_workers() if count > MAX_SHARD_COUNT else lambda: self.resize_cluster("--shards", count)
 
     def prepare_workers(self):
-        count = self.random.choice(sorted({1, 2, 3, 4} - {self.deployment.open_plan().layout.worker_count}))
+        count = self.random.choice(sorted({*self.worker_counts} - {self.deployment.open_plan().layout.worker_count}))
         return lambda: self.resize_cluster("--workers", count)
 
     def prepare_services(self):
         layout = self.deployment.open_plan().layout
         choices = [("--relays", 3 - layout.relay_count), ("--gateways", 3 - layout.gateway_count)]
+        choices += [("--no-regional-schedulers" if layout.has_regional_schedulers else "--regional-schedulers",)]
         return lambda: self.resize_cluster(*self.random.choice(choices))
 
     def prepare_settings(self):
@@ -259,7 +265,7 @@ class Campaign:
 
     def find_leader(self):
         cluster = self.deployment.open_plan()
-        statuses = cluster.query_replicas(cluster.layout.list_replicas())
+        statuses = cluster.query_replicas(cluster.layout.list_replicas() + cluster.layout.list_schedulers())
         names = sorted(name for name, status in statuses.items() if status.is_leader) or cluster.layout.list_replicas()
         return (name := self.random.choice(names)), cluster.config.addresses[name].host
 
@@ -412,6 +418,7 @@ def main():
     parser.add_argument("--rate", type=float, default=1, help="programs per second")
     parser.add_argument("--time-scale", type=float, default=2)
     parser.add_argument("--subnet", default="127.0.77", help="the first three bytes of the hosts' loopback addresses")
+    parser.add_argument("--regions", action="store_true", help="begin with two regions, each with a scheduler")
     parser.add_argument("--change", action="append", choices=CHANGES)
     parser.add_argument("--fault", action="append", choices=FAULTS)
     options = parser.parse_args()
