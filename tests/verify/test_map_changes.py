@@ -117,6 +117,20 @@ def test_running_program_resumes_within_a_second(cluster, change):
     )
 
 
+@pytest.mark.parametrize("is_leader_lost", [False, True])
+def test_worker_that_dies_during_a_change_moves_within_five_seconds(cluster, is_leader_lost):
+    """The grace for the nodes of a new cluster has ended."""
+    cluster.run_until(12 * SECOND)
+    start_change(cluster, relay_count=2)
+    assert cluster.simulator.wait_until(lambda: cluster.layout.relay_count == 2, TIMEOUT_NS, MILLISECOND)
+    cluster.crash_node("worker-1")
+    cluster.simulator.run_for(10 * MILLISECOND)
+    if is_leader_lost:
+        cluster.crash_node(cluster.find_leader(cluster.groups[0]))
+    job = submit_mirror_program(cluster, gate_count=10)
+    assert cluster.run_until_done(5 * SECOND) and job.status.state == "completed"
+
+
 def test_admission_setting_applies_without_a_rollback(cluster):
     job = submit_mirror_program(cluster, executions=30)
     wait_for_results(cluster, job, TIMEOUT_NS)

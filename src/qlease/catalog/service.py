@@ -155,8 +155,10 @@ class CatalogService(ReplicatedService):
             return
         self._load_layout(layout)
         self.replica.election_timeout_ns = self._compute_election_timeout_ns()
-        self._hints_expiry_ns = 0
+        # The other hints name the earlier nodes. Without the uptime, a dead worker would count as starting.
+        self._hints = LeaderHints(uptime_ns=self._hints.uptime_ns)
         if self._leader is not None:
+            self._store_hints(LeaderHints(uptime_ns=self._leader.uptime_ns))
             self.handle_leadership_change(False)
             self.replica.read(lambda: self.handle_leadership_change(True))
 
@@ -278,16 +280,17 @@ class CatalogService(ReplicatedService):
         match message:
             case LeaderHints():
                 self._refusal_log.merge_refusals(message.recent_refusals)
-                self._hints = message
-                self._hints_expiry_ns = self.environment.read_clock() + self._model.testbed.scale_host_duration(
-                    MAX_HINT_AGE_NS
-                )
+                self._store_hints(message)
                 self._contact_nodes(message)
             case ReplayRequest() if self.replica.applied_index >= message.applied_index:
                 if (response := build_replay_response(self.state)) is not None:
                     send_message(self.environment, sender, response)
             case ReplayResponse() if self._upgrade is not None:
                 self._upgrade.handle_response(sender, message)
+
+    def _store_hints(self, hints: LeaderHints) -> None:
+        max_age_ns = self._model.testbed.scale_host_duration(MAX_HINT_AGE_NS)
+        self._hints, self._hints_expiry_ns = hints, self.environment.read_clock() + max_age_ns
 
     def _contact_nodes(self, hints: LeaderHints) -> None:
         """Keep connections open on a large testbed, so that a takeover does not start with a handshake for each."""
