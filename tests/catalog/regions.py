@@ -13,8 +13,16 @@ DATA_QUBIT_COUNT = 4
 
 
 class RegionalCluster(SimulatedCluster):
-    def __init__(self, region_count=2, coordinator_count=1, shard_count=1, create_gateway=None, **settings):
-        spec = build_line_testbed(3 * region_count, data_qubits=DATA_QUBIT_COUNT)
+    def __init__(
+        self,
+        region_count=2,
+        coordinator_count=1,
+        shard_count=1,
+        create_gateway=None,
+        data_qubit_count=DATA_QUBIT_COUNT,
+        **settings,
+    ):
+        spec = build_line_testbed(3 * region_count, data_qubits=data_qubit_count)
         fields = {"coordinator_count": coordinator_count, "shard_count": shard_count, "settings": Settings(**settings)}
         layout = build_layout(spec, 1 + 2 * region_count, True, region_count, has_regional_schedulers=True, **fields)
         assert layout.processor_regions == tuple(index // 3 for index in range(3 * region_count))

@@ -1,10 +1,12 @@
 """Programs that need several regions' schedulers neither deadlock nor starve, and meet their deadlines."""
 
 from random import Random
+from types import NoneType
 
 import pytest
 
 from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import SetDrained
 from tests.catalog.regions import RegionalCluster, build_program
 from tests.verify.tight_deadlines import build_submission, submit_with_tightest_deadline
 
@@ -93,3 +95,17 @@ def test_deadline_that_a_later_region_cannot_start_is_refused_and_holds_nothing(
     assert [len(cluster.get_dispatcher(region).table.programs) for region in range(3)] == [0, 0, 1]
     cluster.finish_programs()
     assert cluster.submit_now(build_program((2, 6), 1, deadline_s=60.0)).status.state == "running"
+
+
+@pytest.mark.parametrize("is_drained", [False, True], ids=["holding the first region", "leaving a drained region"])
+def test_flood_through_one_region_leaves_room_in_the_queue_of_another(is_drained):
+    cluster = RegionalCluster(max_queued_programs=64, data_qubit_count=64)
+    for processor in (0, 1, 2) if is_drained else ():
+        cluster.call(cluster.groups[0], SetDrained(True, processor=processor), NoneType)
+    for processors in [(3, 4), (5,)]:
+        cluster.submit_now(build_program(processors, 20, 64), "flooder")
+    for _ in range(50):
+        job = cluster.submit_now(build_program((2, 3), 1, 1, not is_drained), "flooder")
+    assert job.refusal is not None
+    assert cluster.get_dispatcher(1).table.waiting_count <= 32
+    assert cluster.submit_now(build_program((3, 4), 1, 1), "light").refusal is None

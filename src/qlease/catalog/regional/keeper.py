@@ -66,6 +66,7 @@ class RegionalKeeper(ProgramKeeper):
         self.admit_provisional: Callable[[list[ScheduledProgram], Callable[[ProgramRefusedError | None], None]], None]
         self._session = session
         self._region = session.region
+        self._max_queued_count = self.dispatcher.capacity.compute_share(layout.settings.max_queued_programs)
         # The last committed record of each program in the table. That of a guest has only its last placement.
         self._records: dict[str, CatalogEntry] = {}
         # The last record of each that this scheduler has proposed or received.
@@ -123,9 +124,10 @@ class RegionalKeeper(ProgramKeeper):
             else:
                 on_commit()
 
-        self._session.propose(
-            AdmitRecords(records, token_hash) if records else None, handle_outcome, lambda: on_error(None)
-        )
+        plan = programs[0].plan
+        other_regions = sorted(set(plan.footprint.regions if plan else ()) - {self._region})
+        change = AdmitRecords(records, token_hash, other_regions, self._max_queued_count)
+        self._session.propose(change if records else None, handle_outcome, lambda: on_error(None))
 
     def abort_admissions(self) -> None:
         for admission in self._awaited:
@@ -164,8 +166,10 @@ class RegionalKeeper(ProgramKeeper):
             if not (program.has_started or self._proposed[program.id].revision or program in self._departed)
             if program.plan is None or not program.plan.footprint.spans_regions
         ]
+        # Every other region with a queue may do the same, twice before it learns of the effect.
+        max_count = len(regions) * max(self._max_queued_count // (2 * (self._layout.region_count - len(regions))), 1)
         # The oldest are the next to start here.
-        for index, program in enumerate(programs[len(programs) // (len(regions) + 1) :]):
+        for index, program in enumerate(programs[len(programs) // (len(regions) + 1) :][-max_count:]):
             self._departed[program] = None
             region = regions[(self._region + index) % len(regions)]
             self._session.propose(UpdateRecord(replace(self._proposed[program.id], region=region)), lambda _: None)

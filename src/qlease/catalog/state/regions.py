@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from qlease.catalog.state.administration import Administration
 from qlease.catalog.state.entry import CatalogEntry
 from qlease.model.errors import ErrorDetail, OverloadedError, QleaseError, UnavailableError
+from qlease.model.fair_share import exceeds_share
 from qlease.protocol.catalog_api import User
 
-_QUOTA_RETRY_AFTER_S = 1.0
+_RETRY_AFTER_S = 1.0
 
 
 class _Change(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -21,10 +22,15 @@ class _Change(msgspec.Struct, frozen=True, tag=True, array_like=True):
 
 
 class AdmitRecords(_Change, frozen=True):
-    """Add those `records` of one user whose IDs are new, or none of them."""
+    """Add those `records` of one user whose IDs are new, or none of them.
+
+    They will also wait in `other_regions`, so the user must have room there in a queue of `max_queued_count`.
+    """
 
     records: list[CatalogEntry]
     caller_token_hash: bytes | None
+    other_regions: list[int]
+    max_queued_count: int
 
 
 class UpdateRecord(_Change, frozen=True):
@@ -185,10 +191,22 @@ class RegionTable:
         quota, count = administration.users.get(user, User(user)).max_active_programs, self._counts[user]
         if records and quota is not None and count + len(records) > quota:
             message = f"quota: user {user} has {count} unfinished programs, and max_active_programs is {quota}"
-            raise OverloadedError(message, _QUOTA_RETRY_AFTER_S, "quota")
+            raise OverloadedError(message, _RETRY_AFTER_S, "quota")
+        for other_region in change.other_regions if records else ():
+            self._check_queue(other_region, user, change.max_queued_count)
         for record in records:
             self._hand_over_record(region, record)
         return AdmissionOutcome(None, duplicate_ids)
+
+    def _check_queue(self, region: int, user: str, max_count: int) -> None:
+        records = self._records[region].values()
+        users = [item.user for item in records if item.region == region and not (item.placement or item.is_sampling)]
+        if users and exceeds_share(users.count(user) + 1, len(users) + 1, max_count):
+            message = (
+                f"queue: the program also needs region {region}, whose queue holds {len(users)} of {max_count} "
+                f"programs, {users.count(user)} of user {user}"
+            )
+            raise OverloadedError(message, _RETRY_AFTER_S, "queue")
 
     def _set_regions(self, processor_regions: tuple[int, ...]) -> None:
         """A running program goes to the last of its regions, and the others hold it."""
