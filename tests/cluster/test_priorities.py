@@ -31,6 +31,15 @@ def test_priority_changes_only_with_leadership(monkeypatch):
     assert requested == [priorities.LEADER_PRIORITY, 0, priorities.LEADER_PRIORITY]
 
 
+@pytest.mark.parametrize(
+    ("core_count", "shard_count", "expected"), [(2, 1, False), (4, 2, True), (4, 3, False), (8, 10, True)]
+)
+def test_leaders_are_real_time_if_they_leave_a_core_to_their_followers(monkeypatch, core_count, shard_count, expected):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda pid: set(range(core_count)))
+    config = build_local_config(ClusterOptions(shard_count=shard_count), core_count)
+    assert priorities.has_real_time_leaders(config) == expected
+
+
 @pytest.mark.parametrize(("worker_count", "expected"), [(4, ["worker-0", "relay-0-c0"]), (5, ["relay-0-c0"])])
 def test_workers_are_latency_critical_until_they_outnumber_the_cores(monkeypatch, worker_count, expected):
     monkeypatch.setattr(os, "sched_getaffinity", lambda pid: {0, 1, 2, 3})

@@ -34,7 +34,8 @@ SESSION_NICENESS_FACTOR: Final = 2
 # Without privileges, the kernel accepts one change of a session's niceness in this time on the whole machine.
 SESSION_RETRY_INTERVAL_S: Final = 0.1
 SESSION_ATTEMPT_COUNT: Final = 300
-# Below that of workers and relays. With fewer cores, real-time leaders could starve their own followers.
+# Below that of workers and relays. Real-time leaders could starve their followers on fewer cores than this, unless
+# a core is left for those. See journal/starved-hosts.md.
 LEADER_PRIORITY: Final = 1
 MIN_LEADER_CORE_COUNT: Final = 8
 # A real-time thread yields its core after each interval of which it has used this share.
@@ -78,7 +79,8 @@ def request_low_latency(config: ClusterConfig) -> None:
 
 
 def has_real_time_leaders(config: ClusterConfig) -> bool:
-    has_enough_cores = len(os.sched_getaffinity(0)) >= MIN_LEADER_CORE_COUNT
+    leader_count = config.layout.shard_count + 1
+    has_enough_cores = len(os.sched_getaffinity(0)) >= min(leader_count + 1, MIN_LEADER_CORE_COUNT)
     return config.layout.settings.real_time_priority and config.is_local and has_enough_cores
 
 
