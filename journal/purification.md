@@ -16,7 +16,7 @@ Purification also breaks three assumptions of the data plane: one pair per hop, 
 | Number of rounds | Per route, by least link time, stored in the placement | Per program makes a one-hop gate pay for a 13-hop one |
 | The noise that the scheduler uses | A copy in the program's demand | The workers' and the catalog's testbed. After a recalibration, that differs from the version by which the ledger computes `fidelity` |
 | The sampler's channel | Three exclusive errors with weights per execution | Three independent errors need no new code, but cannot express every Bell-diagonal state |
-| Admission's model | A fixed sample of 2,048 attempts, which takes 1 to 5 ms per route and is cached | A closed form. The storage time is a sum of dependent gaps, and the answer is its tail |
+| Admission's model | A fixed sample of 2,048 attempts, which takes 1 to 5 ms. Routes with equal devices and windows within 4% share one, so a program on 64 processors plans in 1 s, and took 3.6 s before | A closed form. The storage time is a sum of dependent gaps, and the answer is its tail |
 
 ## Slots
 

@@ -4,6 +4,7 @@ Its fidelity depends on every gap between its heralds, so the means are those of
 """
 
 import functools
+import math
 from collections.abc import Mapping, Sequence
 from typing import Any, Final, NamedTuple
 
@@ -12,7 +13,7 @@ from numpy.typing import NDArray
 
 from qlease.model.fidelity import convert_to_werner
 from qlease.model.purification import MAX_ROUND_COUNT, compute_state_fidelity, decay_state, purify_states
-from qlease.model.swapping import PairQuality, Swapping
+from qlease.model.swapping import Swapping
 from qlease.model.testbed import LinkSpec, Testbed
 from qlease.model.timing import compute_route_timing
 from qlease.scheduler.performance.generation import Generation
@@ -23,8 +24,22 @@ _SAMPLE_COUNT: Final = 2048
 # Hops that take turns also wait for single slots. This is fitted to the kernel's attempts on two to five hops.
 _TURN_FACTOR: Final = 1.3
 _CACHED_HOP_COUNT: Final = 256
+_CACHED_LINE_COUNT: Final = 2048
+_WINDOW_RATIO: Final = 1.04
 # The kernel computes the same fidelity in another order, and requires a smaller margin.
 _FIDELITY_MARGIN: Final = 1e-11
+
+
+class _Line(NamedTuple):
+    """What an attempt depends on, so that similar routes share a sample. `window_ns` is the narrowest, rounded down.
+
+    A processor `has_room` if both of its links can hold two inputs.
+    """
+
+    links: tuple[LinkSpec, ...]
+    measurements_ns: tuple[int, ...]
+    has_room: tuple[bool, ...]
+    window_ns: int
 
 
 class _Outputs(NamedTuple):
@@ -55,28 +70,44 @@ def sample_generation(
 
     With `booking_counts`, the attempt has a random rank among that many bookings on each link.
     """
-    quality, timing = swapping.quality, compute_route_timing(testbed, route)
-    assert quality is not None
-    measurements_ns = np.array(
-        [
-            testbed.processors[index].gate_duration_ns + testbed.processors[index].measurement_duration_ns
-            for index in route
-        ]
+    assert swapping.quality is not None
+    processors, get_fidelity = (
+        [testbed.processors[index] for index in route],
+        swapping.quality.noise.get_initial_fidelity,
     )
-    outputs = _sample_hops(testbed, route, quality, measurements_ns, round_count)
+    window_ns = compute_route_timing(testbed, route).generation_window_ns
+    line = _Line(
+        tuple(
+            testbed.links[link]._replace(ends=(0, 0), initial_fidelity=get_fidelity(link))
+            for link in testbed.list_route_links(route)
+        ),
+        tuple(spec.gate_duration_ns + spec.measurement_duration_ns for spec in processors),
+        tuple(spec.communication_qubits > 2 * MAX_ROUND_COUNT for spec in processors),
+        int(_WINDOW_RATIO ** math.floor(math.log(window_ns, _WINDOW_RATIO))) if window_ns > 0 else window_ns,
+    )
+    return _sample_line(line, swapping, round_count, tuple(booking_counts))
+
+
+@functools.lru_cache(_CACHED_LINE_COUNT)
+def _sample_line(
+    line: _Line, swapping: Swapping, round_count: int, booking_counts: tuple[int, ...]
+) -> SampledGeneration:
+    quality, measurements_ns, hop_count = swapping.quality, np.array(line.measurements_ns), len(line.links)
+    assert quality is not None
+    outputs = _sample_hops(line, quality.noise.coherence_ns, round_count)
     durations_ns, ages_ns, _, busy_ns, states = outputs
     for position, count in enumerate(booking_counts):
-        ranks = _get_order(len(route) + position) % count
-        durations_ns[position] += ranks * busy_ns[position].mean() + ranks**0.5 * (
-            np.roll(busy_ns[position], 1) - busy_ns[position].mean()
-        )
+        ranks = _get_order(hop_count + 1 + position) % count
+        # The wait has the mean and the variance of that many other outputs.
+        mean_ns = busy_ns[position].mean()
+        durations_ns[position] += ranks * mean_ns + ranks**0.5 * (np.roll(busy_ns[position], 1) - mean_ns)
     if round_count == MAX_ROUND_COUNT and not swapping.is_sequential:
-        _add_turns(testbed, route, outputs, quality.noise.coherence_ns)
+        _add_turns(line, outputs, quality.noise.coherence_ns)
     heralds_ns = durations_ns.cumsum(axis=0) if swapping.is_sequential else durations_ns
-    offsets_ns = np.array(timing.offsets_ns, np.float64)[:, None]
+    offsets_ns = np.cumsum([0.0, *(link.delay_ns for link in line.links)])[:, None]
     delays_ns, firsts_ns = np.diff(offsets_ns, axis=0), heralds_ns - ages_ns
     limits_ns = np.minimum(
-        (firsts_ns - delays_ns).min(axis=0) + np.array(timing.hop_windows_ns, np.float64)[:, None] + delays_ns,
+        (firsts_ns - delays_ns).min(axis=0) + float(line.window_ns) + delays_ns,
         firsts_ns.min(axis=0) + float(swapping.cutoff_ns),
     )
     is_timely = (heralds_ns <= limits_ns).all(axis=0)
@@ -85,7 +116,7 @@ def sample_generation(
     fidelities = compute_state_fidelity(decay_state((x, y, z), storages_ns, quality.noise.coherence_ns))
     is_adequate = fidelities >= quality.min_fidelity + _FIDELITY_MARGIN
     # An attempt that fails the minimum ends when its storage, which grows from the first output on, is too long.
-    least_ns = _sum_storage_ns(np.zeros((len(route) - 1, 1)), offsets_ns, measurements_ns)
+    least_ns = _sum_storage_ns(np.zeros((hop_count, 1)), offsets_ns, measurements_ns)
     highest = compute_state_fidelity(decay_state((x, y, z), least_ns, quality.noise.coherence_ns))
     shares = np.where(is_adequate, 1, (highest - quality.min_fidelity) / np.maximum(highest - fidelities, 1e-300))
     first_ns, last_ns = heralds_ns.min(axis=0), heralds_ns.max(axis=0)
@@ -93,7 +124,7 @@ def sample_generation(
     known_ns = np.minimum(heralds_ns, ends_ns)
     busy_shares = ((known_ns - heralds_ns) / durations_ns + 1).clip(min=0)
     generation = Generation(
-        timing.generation_window_ns,
+        line.window_ns,
         float((is_timely & is_adequate).mean()),
         known_ns.mean(axis=1).tolist(),
         np.maximum(known_ns[1:], known_ns[:-1]).mean(axis=1).tolist(),
@@ -123,11 +154,11 @@ def describe_quality_defect(
     return f"{target} is out of reach: " * bool(swapping.quality.min_fidelity) + "; ".join(texts)
 
 
-def _add_turns(testbed: Testbed, route: Sequence[int], outputs: _Outputs, coherence_ns: int) -> None:
+def _add_turns(line: _Line, outputs: _Outputs, coherence_ns: int) -> None:
     """Delay the later of two hops that make their second inputs at once, if their common processor lacks the slots."""
     # A delayed hop may then overlap its other neighbor, so the second pass goes back.
-    for position in (*range(1, len(route) - 1), *range(len(route) - 3, 0, -1)):
-        if testbed.processors[route[position]].communication_qubits <= 2 * MAX_ROUND_COUNT:
+    for position in (*range(1, len(line.links)), *range(len(line.links) - 2, 0, -1)):
+        if not line.has_room[position]:
             hops = slice(position - 1, position + 1)
             ends_ns = outputs.durations_ns[hops]
             starts_ns = ends_ns - outputs.second_inputs_ns[hops]
@@ -138,15 +169,11 @@ def _add_turns(testbed: Testbed, route: Sequence[int], outputs: _Outputs, cohere
             outputs.states[hops] *= np.exp(-2 * waits_ns / (3 * coherence_ns))[:, None]
 
 
-def _sample_hops(
-    testbed: Testbed, route: Sequence[int], quality: PairQuality, measurements_ns: Floats, round_count: int
-) -> _Outputs:
+def _sample_hops(line: _Line, coherence_ns: int, round_count: int) -> _Outputs:
     """Each array has the hops along its first axis. Equal links share their samples, in different orders."""
     hops = []
-    for position, link in enumerate(testbed.list_route_links(route)):
-        spec = testbed.links[link]._replace(ends=(0, 0), initial_fidelity=quality.noise.get_initial_fidelity(link))
-        measurement_ns = int(measurements_ns[position : position + 2].max())
-        outputs = _sample_outputs(spec, measurement_ns, quality.noise.coherence_ns, round_count)
+    for position, link in enumerate(line.links):
+        outputs = _sample_outputs(link, max(line.measurements_ns[position : position + 2]), coherence_ns, round_count)
         hops.append([column.take(_get_order(position), axis=-1) for column in outputs])
     return _Outputs(*map(np.stack, zip(*hops, strict=True)))
 

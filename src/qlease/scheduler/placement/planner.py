@@ -120,7 +120,7 @@ def measure_placement(network: Network, demand: Demand, placement: Placement) ->
     builder = FootprintBuilder(network, demand, placement.processors)
     for index, ((_, _, operation_count), routes) in enumerate(zip(demand.edges, placement.routes, strict=True), 1):
         builder.add_edge(routes, operation_count)
-        if index % 16 == 0:
+        if index % 16 == 0 or demand.pair_noise:
             yield
     return Plan(placement, builder.build_footprint())
 
@@ -178,7 +178,8 @@ def _build_plan(policy: PlacementPolicy, request: PlacementRequest) -> Steps[Pla
         routes[index] = _choose_routes(policy, request, processors[first], processors[second], operation_count)
         builder.add_edge(routes[index], operation_count)
         hop_count += sum(map(len, routes[index]))
-        if hop_count > _HOPS_PER_STEP:
+        # A route of a program with `pair_noise` may need a sample of attempts.
+        if hop_count > _HOPS_PER_STEP or demand.pair_noise:
             hop_count = 0
             yield
     rounds = _choose_rounds(request.network, demand, routes)
