@@ -1,4 +1,5 @@
 import json
+from unittest.mock import Mock
 
 import msgspec
 import pandas as pd
@@ -6,8 +7,9 @@ import pytest
 from scipy import stats
 
 import qlease
-from qlease.analysis import run_sweep
-from qlease.analysis.trial import Trial, simulate_trial
+from qlease.analysis import run_sweep, simulated_trial
+from qlease.analysis.simulated_trial import simulate_trial
+from qlease.analysis.trial import Trial
 from qlease.cli.main import main
 from qlease.model.errors import UnavailableError
 from qlease.model.program import Submission
@@ -78,6 +80,20 @@ def test_program_runs_under_reserve_after_herald():
     jobs = [WorkloadJob(0.0, "a", Submission(CHAIN))]
     result = simulate_trial(Trial(TESTBED, Settings(policy="reserve-after-herald"), jobs, 0, 3.0))
     assert (result.outcome, result.reason) == ("completed", None)
+
+
+def test_trials_of_a_point_share_a_compilation_and_keep_their_seeds(monkeypatch):
+    compile_spy = Mock(wraps=simulated_trial.compile_submission)
+    monkeypatch.setattr(simulated_trial, "compile_submission", compile_spy)
+
+    def sample_counts(seed, testbed=TESTBED):
+        submission = Submission("H 0 1 2 3\nCX 0 3\nM 0 1 2 3", seed=seed, name="shared")
+        return simulate_trial(Trial(testbed, Settings(), [WorkloadJob(0.0, "a", submission)], 0, 3.0)).counts
+
+    assert sample_counts(1) != sample_counts(2) and sample_counts(1) == sample_counts(1)
+    assert compile_spy.call_count == 1
+    assert sample_counts(1, msgspec.structs.replace(TESTBED, readout_error=0.2)) != sample_counts(1)
+    assert compile_spy.call_count == 3
 
 
 def test_policy_class_places_the_program():

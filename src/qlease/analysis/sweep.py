@@ -8,19 +8,17 @@ import statistics
 from collections import Counter
 from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, Literal, Unpack
+from importlib import import_module
+from typing import TYPE_CHECKING, Any, Literal, Unpack
 
 import msgspec
 
 from qlease.analysis.parameters import PointConfiguration, build_configuration, list_private_keys, normalize_value
-from qlease.analysis.sweep_result import METRIC_LABELS, SweepResult, build_sweep_result
 from qlease.analysis.trial import (
     Trial,
     TrialResult,
     run_cluster_trial,
     run_shared_trial,
-    simulate_encoded_trial,
-    simulate_trial,
 )
 from qlease.client.client import Client
 from qlease.client.platforms import is_linux
@@ -36,6 +34,9 @@ from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
 from qlease.workloads.workload import Workload, WorkloadJob
+
+if TYPE_CHECKING:
+    from qlease.analysis.sweep_result import SweepResult
 
 MAX_TRIAL_COUNT = 100_000
 
@@ -61,7 +62,7 @@ def run_sweep(
     on_progress: Callable[[int, int], None] | None = None,
     functions: Mapping[str, CountsFunction] | None = None,
     **options: Unpack[SubmissionOptions],
-) -> SweepResult:
+) -> "SweepResult":
     """Run `subject` at each combination of `parameters`, once per seed. A count of `seeds` means 1 to that count.
 
     Without `testbed`, a workload has its own, and a circuit the testbed and the settings of the cluster at
@@ -128,12 +129,18 @@ def run_sweep(
         # One seed of every point runs before the next, so that a change of the cluster's load biases no point.
         for index in sorted(range(len(trials)), key=lambda index: index % len(seed_list)):
             store_result(index, run_shared_trial(client, trials[index]))
+    from qlease.analysis.sweep_result import build_sweep_result
+
     return build_sweep_result(
         points, seed_list, [results[index] for index in range(len(trials))], list(functions), base.source
     )
 
 
 def _check_function_names(functions: Mapping[str, CountsFunction], parameter_names: Iterable[str]) -> None:
+    if not functions:
+        return
+    from qlease.analysis.sweep_result import METRIC_LABELS
+
     taken_names = {
         *METRIC_LABELS,
         *parameter_names,
@@ -240,6 +247,8 @@ def _run_trials(
     if engine == "simulator" and process_count > 1:
         _run_coroutine(_simulate_in_pool(trials, process_count, store_result))
         return
+    from qlease.analysis.simulated_trial import simulate_trial
+
     for index, trial in enumerate(trials):
         store_result(index, (simulate_trial if engine == "simulator" else run_cluster_trial)(trial))
 
@@ -266,8 +275,7 @@ async def _simulate_in_pool(
 ) -> None:
     from qlease.runtime.processes.pool import ProcessPool
 
-    target = f"{simulate_encoded_trial.__module__}:{simulate_encoded_trial.__name__}"
-    pool = ProcessPool(target, process_count, _TRIAL_MEMORY_BYTES)
+    pool = ProcessPool("qlease.analysis.simulated_trial:simulate_encoded_trial", process_count, _TRIAL_MEMORY_BYTES)
     pending = enumerate(trials)
 
     async def run_pending_trials() -> None:
@@ -275,8 +283,9 @@ async def _simulate_in_pool(
             encoded = await pool.run(msgspec.msgpack.encode(trial), _TRIAL_WALL_TIMEOUT_S)
             store_result(index, msgspec.msgpack.decode(encoded, type=TrialResult))
 
-    await pool.start()
     try:
+        # The pool's imports and those of the result's tables take over a second each.
+        await asyncio.gather(pool.start(), asyncio.to_thread(import_module, "qlease.analysis.sweep_result"))
         await asyncio.gather(*(run_pending_trials() for _ in range(process_count)))
     finally:
         await pool.close()

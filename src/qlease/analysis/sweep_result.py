@@ -3,19 +3,20 @@
 import os
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
-from matplotlib.axes import Axes
-from matplotlib.figure import Figure
 from scipy.special import stdtrit
 
-from qlease.analysis import figures
 from qlease.analysis.trial import TrialResult
 from qlease.client.records.tables import write_table
 from qlease.model.schema import check_keys
+
+if TYPE_CHECKING:
+    from matplotlib.axes import Axes
+    from matplotlib.figure import Figure
 
 CONFIDENCE = 0.95
 METRIC_LABELS = {
@@ -62,8 +63,10 @@ class SweepResult:
         """Write `summary`, or `trials`, to a `.csv`, `.parquet` or `.json` file."""
         write_table(pa.Table.from_pandas(self.trials if per_trial else self.summary, preserve_index=False), path)
 
-    def plot_metric(self, metric: str = "physical_time_s", axes: Axes | None = None) -> Figure:
+    def plot_metric(self, metric: str = "physical_time_s", axes: "Axes | None" = None) -> "Figure":
         """Plot `metric` against the first parameter, with one series per combination of the others."""
+        from qlease.analysis import figures
+
         check_keys([metric], self.metric_names, "metric")
         x_name, *series_names = self.parameter_names
         figure, axes = figures.prepare_axes(
@@ -148,7 +151,7 @@ def _build_column(values: list[Any]) -> list[Any]:
     return values if all(isinstance(value, int | float) for value in values) else list(map(str, values))
 
 
-def _prepare_x_axis(axes: Axes, values: pd.Series, is_numeric: bool) -> Any:
+def _prepare_x_axis(axes: "Axes", values: pd.Series, is_numeric: bool) -> Any:
     """Set the scale and the ticks, and return each value's coordinate."""
     if not is_numeric:
         codes, labels = pd.factorize(values)
@@ -164,7 +167,7 @@ def _prepare_x_axis(axes: Axes, values: pd.Series, is_numeric: bool) -> Any:
     return values
 
 
-def _mark_missing_points(axes: Axes, x: pd.Series, outcomes: pd.Series, color: str, height: float) -> None:
+def _mark_missing_points(axes: "Axes", x: pd.Series, outcomes: pd.Series, color: str, height: float) -> None:
     for outcome, marker in _OUTCOME_MARKERS.items():
         missing = x[outcomes == outcome]
         axes.plot(missing, [height] * len(missing), marker, color=color, transform=axes.get_xaxis_transform())

@@ -1,4 +1,4 @@
-"""One run of a workload under one configuration, on the virtual clock or on real processes."""
+"""One run of a workload under one configuration, on real processes, and the metrics of any run."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +8,6 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from qlease.analysis.virtual import WARM_UP_NS, start_simulation
 from qlease.client.client import Client
 from qlease.client.handles import ProgramHandle, join_sampling_notes
 from qlease.client.local_cluster import LocalCluster
@@ -17,10 +16,10 @@ from qlease.model.errors import ProgramRefusedError, QleaseError
 from qlease.model.program import FINAL_STATES, ProgramStatus
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
-from qlease.model.time_units import SECOND
 from qlease.workloads.workload import WorkloadJob
 
 _MAX_CONCURRENT_PROGRAMS = 1024
+_CLUSTER_WARM_UP_S = 1.0
 
 
 class Trial(msgspec.Struct, frozen=True):
@@ -46,28 +45,6 @@ class TrialResult(msgspec.Struct, frozen=True):
     sampling_note: str | None = None
 
 
-def simulate_trial(trial: Trial) -> TrialResult:
-    has_deadlines = any(job.submission.deadline_s is not None for job in trial.jobs)
-    cluster = start_simulation(trial.testbed, trial.settings, trial.seed, has_deadlines)
-    start_ns = cluster.time_ns
-    outcomes: list[ProgramStatus | QleaseError] = []
-    for job in trial.jobs:
-        try:
-            cluster.submit(job.submission, job.user, at_ns=start_ns + round(job.at_s * SECOND))
-        except ProgramRefusedError as error:
-            outcomes.append(error)
-    cluster.run_until_done(round((trial.jobs[-1].at_s + trial.timeout_s) * SECOND))
-    if any(job.status is None and job.refusal is None for job in cluster.jobs):
-        return TrialResult("failed", f"a program was not yet admitted after timeout_s={trial.timeout_s:g}", {})
-    outcomes += [job.refusal or cluster.get_status(job) for job in cluster.jobs]
-    return _summarize_outcomes(outcomes, trial.timeout_s)
-
-
-def simulate_encoded_trial(payload: bytes) -> bytes:
-    """The target of the sweep's process pool."""
-    return msgspec.msgpack.encode(simulate_trial(msgspec.msgpack.decode(payload, type=Trial)))
-
-
 def run_cluster_trial(trial: Trial) -> TrialResult:
     """Run `trial` in real time on a new embedded cluster. `trial.seed` does not determine such a run."""
     with ExitStack() as stack:
@@ -79,13 +56,13 @@ def run_cluster_trial(trial: Trial) -> TrialResult:
             user: stack.enter_context(Client(cluster.urls, cluster.create_user(f"user-{index}")))
             for index, user in enumerate(dict.fromkeys(job.user for job in trial.jobs))
         }
-        started_at = time.monotonic() + WARM_UP_NS / SECOND
+        started_at = time.monotonic() + _CLUSTER_WARM_UP_S
         deadline = started_at + trial.jobs[-1].at_s + trial.timeout_s
         futures = []
         for job in trial.jobs:
             time.sleep(max(0.0, started_at + job.at_s - time.monotonic()))
             futures.append(executor.submit(_run_job, clients[job.user], job, deadline))
-        return _summarize_outcomes([future.result() for future in futures], trial.timeout_s)
+        return summarize_outcomes([future.result() for future in futures], trial.timeout_s)
 
 
 def run_shared_trial(client: Client, trial: Trial) -> TrialResult:
@@ -101,7 +78,7 @@ def run_shared_trial(client: Client, trial: Trial) -> TrialResult:
     finally:
         if not (group.handles and group.handles[0].last_status.state in FINAL_STATES):
             group.abort()
-    return _summarize_outcomes([outcome], trial.timeout_s)
+    return summarize_outcomes([outcome], trial.timeout_s)
 
 
 def _run_job(client: Client, job: WorkloadJob, deadline: float) -> ProgramStatus | QleaseError:
@@ -119,7 +96,7 @@ def _wait_for_program(program: ProgramHandle, deadline: float) -> ProgramStatus:
         return program.last_status
 
 
-def _summarize_outcomes(outcomes: list[ProgramStatus | QleaseError], timeout_s: float) -> TrialResult:
+def summarize_outcomes(outcomes: list[ProgramStatus | QleaseError], timeout_s: float) -> TrialResult:
     refusals = [outcome.message for outcome in outcomes if isinstance(outcome, QleaseError)]
     statuses = [outcome for outcome in outcomes if isinstance(outcome, ProgramStatus)]
     if not statuses:

@@ -2,6 +2,7 @@
 
 import bisect
 import functools
+import os
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,6 +14,8 @@ from qlease.model.circuit import Circuit, view_int32
 from qlease.model.testbed import Testbed
 
 Integers = NDArray[np.int64]
+
+_HWLOC_VARIABLE = "HWLOC_COMPONENTS"
 
 
 class _Interactions(NamedTuple):
@@ -78,7 +81,14 @@ def _find_best_bipartition(qubit_count: int, edges: _Interactions, max_sizes: In
 def _initialize_mtkahypar() -> Any:
     import mtkahypar
 
-    return mtkahypar.initialize(1, False)
+    # By default hwloc runs on each core of the machine in turn, which takes up to a second on a busy one.
+    is_configured = _HWLOC_VARIABLE in os.environ
+    os.environ.setdefault(_HWLOC_VARIABLE, "-x86")
+    try:
+        return mtkahypar.initialize(1, False)
+    finally:
+        if not is_configured:
+            os.environ.pop(_HWLOC_VARIABLE, None)
 
 
 def prepare_mtkahypar(part_count: int, objective: str, max_sizes: tuple[int, ...] | None) -> tuple[Any, Any]:
