@@ -45,6 +45,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 ## Ledger
 
 - [The ledger in blocks](ledger-blocks.md)
+- [What remains of an operation's CPU time](remaining-cpu-time.md)
 - [Followers that do not join, and batching that follows the load](ledger-deltas.md)
 - [CPU time of the ledger replicas](ledger-cpu.md)
 - [Ledger memory grew at peak load](ledger-memory-growth.md)

@@ -6,7 +6,13 @@ import pytest
 
 from qlease.cluster.config import AddressBook, list_node_names, read_config
 from qlease.cluster.deployment.capacity import assess_capacity
-from qlease.cluster.deployment.cost_model import MAX_UTILIZATION, TRAFFIC_BY_WORKLOAD, Cost, compute_max_goodput
+from qlease.cluster.deployment.cost_model import (
+    MAX_UTILIZATION,
+    TRAFFIC_BY_WORKLOAD,
+    Cost,
+    compute_link_goodput,
+    compute_max_goodput,
+)
 from qlease.cluster.deployment.disk_forecast import BYTES_PER_ARCHIVED_PROGRAM, forecast_disk, measure_storage_cost
 from qlease.cluster.deployment.files import replace_host, write_deployment
 from qlease.cluster.deployment.inventory import Host, load_inventory
@@ -141,6 +147,15 @@ def test_regions_get_schedulers_when_one_would_be_the_limit(testbed, goodput, ex
     active_names = [plan.layout.rank_schedulers(region)[0] for region in range(expected)]
     assert len(plan.layout.list_schedulers()) == 3 * expected
     assert len({plan.addresses[name].host for name in active_names}) == expected
+
+
+def test_regions_lower_the_peak_of_long_routes_most():
+    def compute_share(workload):
+        traffic, specs = TRAFFIC_BY_WORKLOAD[workload], [BUILT_IN_TESTBEDS[name] for name in ("reference", "large")]
+        undivided, divided = (compute_link_goodput(spec, traffic) / len(spec.links) for spec in specs)
+        return divided / undivided
+
+    assert compute_share("pinned") < compute_share("mixed") < compute_share("adjacent") < 1
 
 
 def test_busiest_nodes_get_the_fastest_hosts_and_the_slowest_stay_unused():

@@ -11,6 +11,7 @@ from typing import Final, NamedTuple
 from qlease.cluster.deployment.inventory import Host
 from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.model.time_units import SECOND
+from qlease.protocol.assignment import choose_region_count
 from qlease.protocol.layout import Layout, get_coordinator, get_role, get_worker_name
 
 # What `probe.HostMeasurement.cpu_iteration_ns` is on the hosts that were measured.
@@ -30,20 +31,22 @@ PINNED_HOP_COUNT: Final = 5.9
 class Traffic(NamedTuple):
     """What the costs of a workload depend on. `pinned_share` of its remote operations have `PINNED_HOP_COUNT` hops.
 
-    At its peak it consumes `link_utilization` of the pairs that the links can make.
+    At its peak it consumes `link_utilization` of the pairs that the links can make. A testbed with regions, which
+    divide their slots with the backbone, reaches `regional_factor` times that; see journal/regions.md.
     """
 
     pairs_per_operation: float
     operations_per_program: float
     pinned_share: float
     link_utilization: float
+    regional_factor: float
 
 
 TRAFFIC_BY_WORKLOAD: Final = {
-    "adjacent": Traffic(1, 1400, 0, 0.85),
-    "mixed": Traffic(1.46, 1400, 0.08, 0.83),
-    "pinned": Traffic(PINNED_HOP_COUNT, 1400, 1, 0.52),
-    "service": Traffic(1.43, 395, 0.08, 0.83),
+    "adjacent": Traffic(1, 1400, 0, 0.85, 0.94),
+    "mixed": Traffic(1.46, 1400, 0.08, 0.83, 0.76),
+    "pinned": Traffic(PINNED_HOP_COUNT, 1400, 1, 0.52, 0.67),
+    "service": Traffic(1.43, 395, 0.08, 0.83, 0.76),
 }
 ONE_HOP_TRAFFIC: Final = TRAFFIC_BY_WORKLOAD["adjacent"]
 
@@ -102,7 +105,8 @@ def compute_link_rate(spec: TestbedSpec) -> float:
 
 def compute_link_goodput(spec: TestbedSpec, traffic: Traffic = ONE_HOP_TRAFFIC) -> float:
     """Return the peak goodput on hosts that are never the limit."""
-    return traffic.link_utilization * compute_link_rate(spec) / traffic.pairs_per_operation
+    factor = traffic.regional_factor if choose_region_count(Testbed(spec), None) > 1 else 1
+    return factor * traffic.link_utilization * compute_link_rate(spec) / traffic.pairs_per_operation
 
 
 def estimate_node_costs(layout: Layout, traffic: Traffic, lost_coordinator: int | None = None) -> dict[str, Cost]:
