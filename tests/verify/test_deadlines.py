@@ -1,5 +1,7 @@
 """A program that is admitted with the tightest possible deadline meets it."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
 
@@ -277,10 +279,10 @@ def run_beside_a_long_delay(statements, deadline_s, qubit_count, gate_count, **f
     short = Submission(f"{header} qubit[2] q; {'cx q[0], q[1];' * gate_count}", (0, 1), **options)
     short_job = cluster.submit(short, "other", at_ns=cluster.time_ns + 18 * SECOND)
     cluster.run_until_done(80 * SECOND)
-    return measure_lateness_s(cluster, job), short_job.status.finished_at - short_job.status.submitted_at
+    status = short_job.status
+    return measure_lateness_s(cluster, job), status.finished_at - status.submitted_at if status else math.inf
 
 
-@expect_failure("a share of the nominal path is applied to the real one", "[0] <= 0")
 def test_suspension_allows_for_a_long_delay_after_gates_on_a_fast_link():
     fields = {"attempt_period_us": 40_000, "success_probability": 1}
     links = (LinkOverride((0, 1), attempt_period_us=400),)

@@ -378,7 +378,7 @@ class ProgramProgress(msgspec.Struct, frozen=True, array_like=True):
     """An unfinished program. One whose `is_sampling` is set no longer uses the testbed.
 
     `deferred_ns` is for how long its shard has had no room for its run. `remaining_path_fraction` is the share of its
-    critical path that is not committed, and 0 without a deadline.
+    critical path that is not committed, and `path_ns` that path's nominal duration. Both are 0 without a deadline.
     """
 
     program_id: str
@@ -390,6 +390,7 @@ class ProgramProgress(msgspec.Struct, frozen=True, array_like=True):
     heralded_pair_count: int = 0
     deferred_ns: int = 0
     remaining_path_fraction: float = 0.0
+    path_ns: int = 0
 
 
 class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):

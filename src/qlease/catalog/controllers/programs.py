@@ -245,7 +245,11 @@ class ProgramKeeper(abc.ABC):
             # Operations differ in duration, so a deadline counts the least advanced measure of its progress.
             remote_count = demand.remote_operation_count - progress.acknowledged_remote_operation_count
             remote_fraction = remote_count / max(demand.remote_operation_count, 1)
-            fraction, step = max(fraction, remote_fraction, progress.remaining_path_fraction), _DEADLINE_PROGRESS_STEP
+            # Fast links or overlapping executions shorten the nominal path, but not the delays that remain on it.
+            local_s = min(demand.local_path_ns, progress.remaining_path_fraction * progress.path_ns) / SECOND
+            local_fraction = min(local_s / self.table.estimate_duration_s(program), 1.0)
+            fraction = max(fraction, remote_fraction, progress.remaining_path_fraction, local_fraction)
+            step = _DEADLINE_PROGRESS_STEP
         if abs(fraction - program.remaining_fraction) >= step:
             self.table.set_remaining_fraction(program, max(fraction, 0.0))
         if progress.placement_version > self._versions[program.id] and not program.is_guest:

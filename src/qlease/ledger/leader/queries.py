@@ -110,6 +110,9 @@ class LedgerQueries:
                 program.count_heralded_pairs(),
                 1000 * (state.record.time_us - program.waiting_since_us) if state.is_deferred(program) else 0,
                 program.progress.compute_remaining_path_fraction() if program.compiled.demand.deadline_s else 0.0,
+                program.compiled.executions * program.progress.get_path_ns(0)
+                if program.compiled.demand.deadline_s
+                else 0,
             )
             for program in state.programs.values()
             if (record := program.record).finished_us is None
