@@ -1,11 +1,12 @@
 """A region's scheduler moves to a standby when its node fails, and no program notices."""
 
 import pytest
+from msgspec.structs import replace
 
 from qlease.catalog.regional.messages import TAKEOVER_NS
 from qlease.model.time_units import SECOND
 from qlease.protocol.layout import get_coordinator
-from qlease.verify.simulation.map_changes import SimulatedOperator
+from qlease.verify.simulation.map_changes import SimulatedOperator, list_testbed_fields
 from tests.catalog.regions import RegionalCluster, build_program
 from tests.verify.tight_deadlines import build_submission, submit_with_tightest_deadline
 
@@ -96,3 +97,15 @@ def test_new_catalog_leader_of_many_shards_opens_connections_only_to_their_leade
     cluster.run_for(2)
     contacted_names = {name for name in hosts[cluster.find_leader(catalog)].sent_counts if name.startswith("ledger")}
     assert contacted_names == set(map(cluster.find_leader, cluster.groups[1:]))
+
+
+def test_programs_across_regions_give_up_the_data_qubits_that_a_testbed_update_removes():
+    cluster = RegionalCluster(coordinator_count=3, data_qubit_count=8)
+    for _ in range(2):
+        cluster.submit_now(build_program((2, 3), 8))
+    operator, spec = SimulatedOperator(cluster), replace(cluster.layout.testbed, data_qubits=4)
+    operator.start_change(lambda layout: list_testbed_fields(layout, spec))
+    assert cluster.simulator.wait_until(lambda: not operator.pending_count, 20 * SECOND)
+    cluster.run_for(1)
+    assert sum(record.placement is not None for record in cluster.get_state().programs.values()) == 1
+    cluster.finish_programs()

@@ -49,8 +49,8 @@ def test_burst_slows_light_users_at_most_twofold():
     assert measure_slowdown(Settings().max_running_programs) <= MAX_SLOWDOWN
 
 
-@expect_failure("light users wait for the running limit", "<= MAX_SLOWDOWN")
+@expect_failure("light users wait for max_running_programs", "<= MAX_SLOWDOWN")
 def test_burst_slows_light_users_at_most_twofold_at_any_low_running_limit():
-    """Slow hosts lower the limit. The slowdown at one value varies from 1.9 to 3.7 with any change of timing."""
+    """No program exceeds this setting. The slowdown at one value varies from 1.9 to 3.7 with any change of timing."""
     for running_limit in range(6, 13):
         assert measure_slowdown(running_limit) <= MAX_SLOWDOWN

@@ -134,9 +134,10 @@ class RegionalKeeper(ProgramKeeper):
             admission.on_error(None)
 
     def restore_programs(self, records: list[CatalogEntry]) -> Steps[None]:
-        yield from super().restore_programs([record for record in records if self._prepare_record(record)])
-        for record in records:
-            self._finish_loading(record)
+        """A placement that no region holds may be for an earlier testbed, so it is planned again."""
+        return super().restore_programs(
+            [item if item.holders else replace(item, reserved_placement=None) for item in records]
+        )
 
     def apply_update(self, update: RegionUpdate, changes: list[tuple[Change, AdmissionOutcome | None]]) -> None:
         for change, outcome in changes:
@@ -150,7 +151,9 @@ class RegionalKeeper(ProgramKeeper):
                         self._drop_program(record.program_id)
         self._update_guests({hold.program_id: hold for hold in update.holds})
         for record in update.records:
-            self._load_record(record)
+            self._drop_program(record.program_id)
+            run_steps(self._restore_program(record))
+            self.needs_dispatch = True
         self.renew_admissions(update.renewed_ids)
 
     def pass_waiting_programs(self, idle_regions: list[int]) -> None:
@@ -234,30 +237,21 @@ class RegionalKeeper(ProgramKeeper):
             else:
                 admission.on_commit()
 
-    def _load_record(self, record: CatalogEntry) -> None:
-        """Replace whatever the table has for a record that another writer has changed."""
-        self._drop_program(record.program_id)
-        if self._prepare_record(record):
-            run_steps(self._restore_program(record))
-        self._finish_loading(record)
-        self.needs_dispatch = True
-
-    def _prepare_record(self, record: CatalogEntry) -> bool:
-        """Return whether `record` enters the table without a decision."""
+    def _restore_program(self, record: CatalogEntry) -> Steps[None]:
         if record.is_sampling:
             self._sampling_ids[record.get_shard(self._layout)].add(record.program_id)
             age_s = self.read_time_s() - record.admitted_at_s
             self._add_sampling_program(record.program_id, ProgramDemand(record.user, record.demand, age_s))
-        return not record.is_sampling and not (record.is_provisional and record.region == self._region)
+        elif record.is_provisional and record.region == self._region:
+            self._decide_provisional(record)
+        else:
+            yield from super()._restore_program(record)
+            self._restore_regional_fields(self.table.programs[record.program_id], record)
 
     def _get_held_placement(self, record: CatalogEntry) -> Placement | None:
         return record.placement or (record.reserved_placement if record.region != self._region else None)
 
-    def _finish_loading(self, record: CatalogEntry) -> None:
-        if (program := self.table.programs.get(record.program_id)) is None:
-            if not record.is_sampling:
-                self._decide_provisional(record)
-            return
+    def _restore_regional_fields(self, program: ScheduledProgram, record: CatalogEntry) -> None:
         self._proposed[program.id], program.commit_timeout_s = record, record.commit_timeout_s
         program.is_guest = record.region != self._region
         self._store_record(record)
