@@ -7,6 +7,7 @@ from typing import Final
 
 from qlease.cluster.config import list_replica_groups, list_replicas
 from qlease.cluster.handle import POLL_INTERVAL_S, ClusterHandle
+from qlease.cluster.options import count_usable_cores
 from qlease.cluster.queries import query_leader, query_nodes
 from qlease.cluster.supervisor.control import ControlCommand, send_command
 from qlease.model.errors import ConflictError, QleaseError
@@ -16,6 +17,8 @@ from qlease.raft.service import GetCommittedPosition, TransferLeadership
 
 # Every batch of workers rolls back the programs that use it, so workers restart in few batches.
 WORKER_BATCH_COUNT: Final = 4
+# A process that loads the release uses a whole core, which the serving nodes then lack.
+CORES_PER_LOADER: Final = 4
 PRECONDITION_TIMEOUT_S: Final = 10.0
 HANDOVER_TIMEOUT_S: Final = 1.0
 
@@ -25,9 +28,11 @@ def restart_cluster(
 ) -> None:
     """Restart one coordinator at a time, then the workers. Each batch serves again before the next one stops."""
     cluster.check_protocol_version()
+    loader_count = math.ceil(count_usable_cores() / CORES_PER_LOADER)
     for batch in _split_into_batches(list(cluster.get_processes())):
         try:
-            _prepare_nodes(cluster, batch, timeout_s)
+            for start in range(0, len(batch), loader_count):
+                _prepare_nodes(cluster, batch[start : start + loader_count], timeout_s)
             _check_other_replicas(cluster, batch)
         except QleaseError:
             for name in batch:
