@@ -239,8 +239,8 @@ class FaultInjector:
         damaged_names = self._damaged_replicas | {name}
         if addresses := cluster.cluster_map.addresses:
             for member in filter(self._simulator.hosts.__contains__, itertools.chain(*groups)):
-                is_new = get_failure_domain(member) != member and not cluster.is_voter(member)
-                if is_new or addresses[member].host in cluster.dead_hosts:
+                is_new = get_failure_domain(member) != member or addresses[member].epoch > 0
+                if (is_new and not cluster.is_voter(member)) or addresses[member].host in cluster.dead_hosts:
                     damaged_names.add(member)
         return not any(intersects_every_majority(damaged_names, group) for group in groups)
 
