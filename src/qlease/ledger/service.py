@@ -39,7 +39,7 @@ from qlease.protocol.blobs import MAX_BATCH_COST, PackedBlob
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.forwarding import Forwarder
 from qlease.protocol.herald_copies import HeraldStore
-from qlease.protocol.layout import Layout, get_node_index, get_worker_name
+from qlease.protocol.layout import Layout, get_node_index, get_role, get_worker_name
 from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutGuard, extract_shard_map, fix_layout
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.sampling_filter import SamplingFilter
@@ -172,6 +172,12 @@ class LedgerService(ReplicatedService):
         if self._has_uncommitted_map():
             self._leases.batcher.propose_reports()
             self.replica.propose(encode_command(extract_shard_map(self._map.layout, self._map.credential_version)))
+
+    def handle_disconnection(self, peer: str) -> None:
+        """A program that a stopped sampler's poll claims would wait until that claim lapses."""
+        super().handle_disconnection(peer)
+        if get_role(peer) == "sampler":
+            self._long_polls.discard_polls(peer)
 
     def handle_leadership_change(self, is_leader: bool) -> None:
         self._layout_guard.check_history(history := self.state.layouts.history)

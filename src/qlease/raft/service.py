@@ -122,6 +122,10 @@ class ReplicatedService:
         """Run the leader's due work and return the monotonic time of the next."""
         return self.environment.read_clock() + 60 * SECOND
 
+    def handle_disconnection(self, peer: str) -> None:
+        """Take a hint that the process of `peer` has ended."""
+        self.replica.handle_disconnection(peer)
+
     def handle_leadership_change(self, is_leader: bool) -> None:
         """React to gaining or losing leadership. Calls alternate, starting with True."""
 

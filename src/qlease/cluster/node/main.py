@@ -105,7 +105,7 @@ def build_protocol_node(
     router = _build_replica(runner, config, directory)
     replica = router.node.replica
     replica.recovery.groups, replica.recovery.has_had_data = list_replica_groups(layout), has_had_data
-    runner.network.handle_disconnection = replica.handle_disconnection
+    runner.network.handle_disconnection = router.node.handle_disconnection
     runner.network.report_partial_frame = replica.handle_partial_message
     if config.layout.settings.real_time_priority:
         is_real_time = priorities.has_real_time_leaders(config)

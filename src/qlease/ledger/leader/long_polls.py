@@ -69,10 +69,17 @@ class LongPolls:
                 self._answer_poll(key)
         return deadlines[0][0] if deadlines else NEVER
 
+    def discard_polls(self, sender: str) -> None:
+        for key in [key for key in self._polls if key[0] == sender]:
+            self._remove_poll(key)
+
     def _answer_poll(self, key: _RequestKey) -> None:
+        self._remove_poll(key).answer()
+
+    def _remove_poll(self, key: _RequestKey) -> _Poll:
         poll = self._polls.pop(key)
         ranks = self._topics[poll.topic].ranks
         del ranks[key]
         if not ranks:
             del self._topics[poll.topic]
-        poll.answer()
+        return poll
