@@ -9,6 +9,7 @@ import argparse
 import asyncio
 import collections
 import gzip
+import hashlib
 import itertools
 import json
 import os
@@ -58,7 +59,8 @@ class Campaign:
         self.testbed = replace(testbed, time_scale=options.time_scale)
         self.worker_counts = (7, 8, 2) if options.regions else (3, 1, 2, 4)
         self.outages, self.counts, self.recorders, self.dead_hosts = [], collections.Counter(), [], set()
-        self.update_times, self.coordinator_hosts = {}, []
+        self.update_times, self.output_digests, self.coordinator_hosts = {}, {}, []
+        self.newest_host = None
 
     def log(self, text):
         print(f"{time.time():.2f} {text}", flush=True)
@@ -84,9 +86,27 @@ class Campaign:
         deployment.deploy_files(hosts)
         deployment.start_hosts(hosts)
         self.wait_until_settled()
-        if server:
+        if self.options.stored_mib:
+            self.store_outputs()
+        elif server:
             with self.connect() as client:
                 client.set_archive(f"s3://{server['bucket']}/{uuid.uuid4().hex}", after_s=5)
+
+    def store_outputs(self):
+        """Fill the disks with incompressible detection events, so that a transfer to a new replica takes seconds."""
+        source = "REPEAT 800 {\nX_ERROR(0.5) 0\nMR 0\nDETECTOR rec[-1]\n}"
+        with self.connect() as client:
+            jobs = [
+                client.submit(source, shots=100_000, admission_timeout_s=600)
+                for _ in range(self.options.stored_mib // 10)
+            ]
+            self.output_digests = {job.id: hash_outputs(job) for job in jobs}
+
+    def check_outputs(self):
+        with self.connect() as client:
+            for program_id, digest in self.output_digests.items():
+                if hash_outputs(client.get_job(program_id)) != digest:
+                    yield Violation("P3", "check_outputs", program_id, "its outputs have changed")
 
     def connect(self):
         cluster = self.deployment.open_plan()
@@ -136,6 +156,7 @@ class Campaign:
 
     def add_host(self, coordinator):
         deployment, host = self.deployment, next(self.deployment.unused_hosts)
+        self.newest_host = host
         self.run_command("add-host", host, *(() if coordinator is None else ("--coordinator", coordinator)))
         if None in deployment.later_hosts:
             deployment.later_hosts.add(host)
@@ -274,7 +295,7 @@ class Campaign:
         deployment, duration_s = self.deployment, self.random.uniform(0.5, 6)
         live_hosts = sorted(deployment.supervisors.keys() - self.dead_hosts)
         leader, leader_host = self.find_leader()
-        host = leader_host if self.random.random() < 0.5 else self.random.choice(live_hosts)
+        host = self.random.choice([leader_host, self.random.choice(live_hosts), self.newest_host or leader_host])
         hosts, started_at = live_hosts if fault in ("cluster kill", "power failure") else [host], time.time()
         has_lost_host = not self.dead_hosts.isdisjoint(self.coordinator_hosts)
         if host not in live_hosts or (has_lost_host and fault in ("reboot", "empty disk", "old disk", "power failure")):
@@ -377,7 +398,7 @@ class Campaign:
                 for recorder in self.recorders:
                     recorder.stop_arrivals()
                 load.result(3 * RECOVERY_TIMEOUT_S)
-                deployment.open_plan()
+                violations += self.check_outputs()
             except BaseException:
                 self.log(deployment.run_command("cluster", "status", "--data-dir", deployment.plan_directory)[1])
                 if self.recorders and not load.done():
@@ -397,6 +418,11 @@ class Campaign:
         status, output = deployment.run_command("audit", "--data-dir", deployment.plan_directory, *outages)
         violations += [Violation("audit", "audit", "plan", output)] * bool(status)
         return [*violations, *report.violations, *check_storage_record(storage_events)]
+
+
+def hash_outputs(job):
+    job.result()
+    return hashlib.sha256(job.fetch_detection_events(bit_packed=True)[0].tobytes()).digest()
 
 
 def check_testbed_versions(events, update_times):
@@ -419,6 +445,7 @@ def main():
     parser.add_argument("--time-scale", type=float, default=2)
     parser.add_argument("--subnet", default="127.0.77", help="the first three bytes of the hosts' loopback addresses")
     parser.add_argument("--regions", action="store_true", help="begin with two regions, each with a scheduler")
+    parser.add_argument("--stored-mib", type=int, default=0, help="store this much first, and use no archive")
     parser.add_argument("--change", action="append", choices=CHANGES)
     parser.add_argument("--fault", action="append", choices=FAULTS)
     options = parser.parse_args()
