@@ -53,6 +53,7 @@ from qlease.verify.audit.evidence import AuditReport, DeviceEvent, Outage, Shard
 from qlease.verify.audit.injected_isolations import list_pair_isolations
 from qlease.verify.audit.late_intervals import FinalTimes, build_late_intervals, collect_final_times
 from qlease.verify.audit.lines import decode_trace
+from qlease.verify.audit.link_checks import check_stored_window, list_link_attempts, store_link_attempts
 from qlease.verify.audit.program_audit import ProgramEvidence, audit_program
 from qlease.verify.audit.replica_checks import check_program_presence, read_replica
 from qlease.verify.audit.replica_reader import ReplicaExport, decode_program
@@ -65,6 +66,7 @@ from qlease.verify.parallel import open_executor
 REPORT_DELAY_NS: Final = 2 * SECOND
 TRACE_BATCH_RECORDS: Final = 200_000
 BYTES_PER_PROCESS: Final = 4 << 20
+_ATTEMPTS_DIRECTORY: Final = "attempts"
 
 
 class _TraceSource(NamedTuple):
@@ -181,6 +183,9 @@ class _Auditor:
             self._report.merge(report)
             if "P5" in report.violation_counts:
                 late_shards.add(self._get_shard(task.program_id))
+        windows = sorted(self._work_directory.glob(f"{_ATTEMPTS_DIRECTORY}/*"))
+        for violation in itertools.chain.from_iterable(self._executor.map(check_stored_window, windows)):
+            self._report.add_violation(violation)
         for shard in sorted(late_shards):
             self._add_late_intervals(shard, tasks)
         self._report.add_count("replicas", len(exports))
@@ -424,4 +429,7 @@ def _audit_task(task: _ProgramTask) -> AuditReport:
         for digests_by_replica in (task.copies, task.committed_copies)
     )
     evidence = ProgramEvidence(copies, committed_copies, task.client_records, *_read_traces(task))
+    if evidence.events and (program := copies[task.context.newest_replica]):
+        attempts = list_link_attempts(program, evidence.events, task.context.select_testbed(program).testbed)
+        store_link_attempts(attempts, task.work_directory / _ATTEMPTS_DIRECTORY, task.program_id)
     return audit_program(evidence, task.context)

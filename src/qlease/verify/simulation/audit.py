@@ -15,6 +15,7 @@ from qlease.raft.replica import Replica
 from qlease.verify.audit.declared_time import ProcessorChecker
 from qlease.verify.audit.evidence import AuditReport, DeviceEvent, ShardContext, Violation
 from qlease.verify.audit.lines import decode_trace
+from qlease.verify.audit.link_checks import LinkAttempt, check_link_attempts, list_link_attempts
 from qlease.verify.audit.program_audit import ProgramEvidence, audit_program
 from qlease.verify.audit.replica_checks import check_program_presence
 from qlease.verify.audit.replica_reader import decode_program, export_simulated_replica
@@ -56,6 +57,7 @@ class SimulatedAuditor:
         for violation in check_processors(self._cluster.traces):
             report.add_violation(violation)
         homes: dict[str, int] = {}
+        attempts: list[LinkAttempt] = []
         for shard, monitor in enumerate(self._monitors):
             replicas = {
                 name: export_simulated_replica(
@@ -99,6 +101,10 @@ class SimulatedAuditor:
                     traced = events[job.id] if layout.settings.trace else None
                     evidence = ProgramEvidence(copies, {}, job.records, traced, local_traces[job.id])
                     report.merge(audit_program(evidence, context))
+                    if program := copies[newest]:
+                        attempts += list_link_attempts(program, events[job.id], context.select_testbed(program).testbed)
+        for violation in check_link_attempts(attempts):
+            report.add_violation(violation)
         return report
 
     def compute_fingerprint(self) -> str:
