@@ -2,21 +2,29 @@
 
 from collections import Counter
 from itertools import pairwise
+from random import Random
 
 import pytest
 
+from qlease.devices.kernel.sharing import RegionScheduler
+from qlease.model.program import Submission
 from qlease.model.settings import Settings
+from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.audit import link_checks
+from qlease.verify.audit.directory_audit import audit_cluster
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.scenario import FIRST_MAP_CHANGE_SEED, FIRST_REGIONAL_SEED, run_seed
 from tests.devices.harness import PROTOCOLS
+from tests.expected_failures import expect_failure
 from tests.verify.harness import (
     assert_no_violation,
     build_line_testbed,
     delay_paths,
     list_heralds,
     submit_mirror_program,
+    write_data_directory,
 )
 
 # The regions are processors 0 to 2 and 3 to 5. Link 0 is within the first, and link 2 joins them.
@@ -35,6 +43,15 @@ def create_regions(settings=None, **fields):
 
 def submit_bulk_program(cluster, ends, executions=10):
     return submit_mirror_program(cluster, ends * 8, gate_count=200, executions=executions, is_clifford=True)
+
+
+def submit_gates(cluster, partition, chain_count, depth, user, at_ms=0, suffix="", **options):
+    """Submit `chain_count` independent chains of `depth` remote gates, each on two consecutive qubits."""
+    layer = "".join(f"cx q[{2 * chain}], q[{2 * chain + 1}];" for chain in range(chain_count))
+    header = f'OPENQASM 3.0; include "stdgates.inc"; qubit[{len(partition)}] q; bit[{len(partition)}] c;'
+    source = f"{header}{layer * depth}{suffix}c = measure q;"
+    submission = Submission(source, partition=tuple(partition), pinned=True, executions=1, shots=0, **options)
+    return cluster.submit(submission, user, at_ns=at_ms * MILLISECOND)
 
 
 def finish_programs(cluster, auditor):
@@ -102,6 +119,66 @@ def test_both_kinds_of_program_get_their_share_of_a_saturated_link(crossing_ends
     # The link makes 500 pairs per second.
     assert 1350 < local_count + crossing_count < 1600
     assert min(local_count, crossing_count) > 450
+
+
+def test_crossing_program_leaves_a_share_however_long_pairs_live():
+    cluster, _ = create_regions(pair_lifetime_ms=60_000)
+    submit_gates(cluster, (0, 1) * 16 + (5,), 16, 200, "crossing")
+    submit_gates(cluster, (0, 1) * 4, 4, 400, "local", at_ms=500)
+    cluster.run_until(SECOND)
+    assert min(count_births(cluster, 0, 2 * SECOND)) > 300
+
+
+def test_local_programs_without_demand_leave_their_link_to_a_crossing_program():
+    cluster, _ = create_regions()
+    submit_gates(cluster, (0, 3) * 8, 8, 200, "crossing")
+    for _ in range(15):
+        submit_gates(cluster, (0, 1), 1, 1, "local", suffix="delay[20s] q;")
+    cluster.run_until(SECOND)
+    # Alone, it gets about 370 pairs per second.
+    assert count_births(cluster, 0, 2 * SECOND)[0] > 600
+
+
+@pytest.mark.parametrize(("protocol", "seed"), [("window", 0), ("window", 2), ("wound-wait", 1), ("wound-wait", 11)])
+def test_lending_slots_deadlocks_no_route_that_has_claimed_them(protocol, seed):
+    """No pair expires, which would otherwise end the deadlock."""
+    testbed = TestbedSpec(18, build_grid_links(3, 6), communication_qubits=4, pair_lifetime_ms=1e6)
+    layout = build_layout(testbed, 5, region_count=2, coordinator_count=1, settings=Settings(claim_protocol=protocol))
+    cluster, random = SimulatedCluster(layout, seed), Random(seed)
+    first, second = ([p for p in range(18) if layout.processor_regions[p] == region] for region in (0, 1))
+    for index in range(12):
+        ends = random.sample(first, 2)
+        # Two slots suffice to purify only on one hop.
+        round_count = int(tuple(sorted(ends)) in testbed.links)
+        submit_gates(cluster, ends * 4, 4, 8, f"user-{index}", purification_rounds=round_count)
+    for processor in first:
+        submit_gates(cluster, (processor, second[0]), 1, 1, "crossing", at_ms=250)
+    assert cluster.run_until_done(20 * SECOND)
+    assert {job.status.state for job in cluster.jobs} == {"completed"}
+
+
+@expect_failure("admission omits the backbone's round trip to a region", "job.is_done")
+def test_crossing_program_on_a_slow_network_completes_or_is_refused():
+    layout = build_layout(build_line_testbed(6), 5, region_count=2, coordinator_count=1)
+    cluster = SimulatedCluster(layout, latency_ns=50 * MILLISECOND)
+    job = submit_gates(cluster, (0, 5), 1, 20, "crossing", at_ms=3000)
+    cluster.run_until_done(10 * SECOND)
+    assert job.is_done
+    assert "time_scale" in str(job.refusal) if job.refusal else job.status.state == "completed"
+
+
+def test_audit_finds_a_region_that_ignores_the_backbone(monkeypatch, tmp_path):
+    monkeypatch.setattr(RegionScheduler, "add_periods", lambda scheduler, rows: None)
+    cluster, auditor = create_regions(**CERTAIN_LINKS)
+    for ends in [(0, 1), (0, 3)]:
+        submit_bulk_program(cluster, ends, executions=2)
+    report = auditor.audit_after_recovery()
+    assert {(item.promise, item.subject) for item in report.violations} == {("timing", "link (0, 1)")}
+    monkeypatch.setattr(link_checks, "WINDOW_NS", 7 * MILLISECOND)
+    stored_report = audit_cluster(write_data_directory(cluster, tmp_path).path, process_count=1)
+    # An overlap at the boundary of two windows is reported in both.
+    assert stored_report.violation_counts["timing"] >= report.violation_counts["timing"] > 20
+    assert {item.subject for item in stored_report.violations} == {"link (0, 1)"}
 
 
 def test_slots_return_after_the_last_crossing_program():

@@ -68,7 +68,7 @@ def claim_stop(tables: Tables, index: int, position: int) -> None:
     elif _should_wait(tables, index):
         add_waiter(tables, blocker, attempt.claim_number, CLAIM_STOP, index, position)
         for _ in range(count_claimed_slots(tables.processors[hop.processor], attempt, position) if blocker < 0 else 0):
-            _abort_younger_claim(tables, hop.processor, attempt.claim_number)
+            abort_younger_claim(tables, hop.processor, attempt.claim_number)
     else:
         fail_attempt(tables, index, _BOOKING_CONFLICT, now_ns)
 
@@ -107,8 +107,11 @@ def _delete_started_claimants(tables: Tables, index: int) -> None:
 
 
 @jit
-def _abort_younger_claim(tables: Tables, index: int, claim_number: int) -> None:
+def abort_younger_claim(tables: Tables, index: int, claim_number: int) -> bool:
+    """Return whether the processor had an unfinished claim that is younger than `claim_number`."""
     _delete_started_claimants(tables, index)
     youngest = tables.processors[index].claimants
     if youngest and -tables.nodes[youngest].key > claim_number:
         fail_attempt(tables, tables.nodes[youngest].owner, _BOOKING_CONFLICT, tables.counters[0].now_ns)
+        return True
+    return False

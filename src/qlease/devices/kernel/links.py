@@ -62,8 +62,18 @@ def release_slots(tables: Tables, index: int, slot_count: int, claimed_count: in
     processor.free_count += slot_count
     processor.claimed_count -= claimed_count
     processor.active_count -= active_count
+    remove_excess_slots(processor)
     lend_slots(tables, index)
     wake_waiters(tables, ~index)
+
+
+@jit
+def remove_excess_slots(processor: Record) -> None:
+    """Follow a lower `claim_limit` once the claims fit it. Before that, their halves could fill every slot."""
+    excess_count = processor.slot_count - processor.claim_limit - 1
+    if excess_count > 0 and processor.claimed_count <= processor.claim_limit:
+        processor.slot_count -= excess_count
+        processor.free_count -= excess_count
 
 
 @jit

@@ -10,6 +10,9 @@ from qlease.devices.kernel.tables import Tables
 
 # A rest of the backbone lasts at least this many attempt periods, because the region can use only whole ones.
 MIN_REST_PERIOD_COUNT: Final = 4
+# The backbone may lead its share by a pair lifetime, so that a route's links rest between its attempts. A long lifetime
+# would starve the region, so the lead is at most this many mean generation times.
+MAX_LEAD_GENERATION_COUNT: Final = 24
 
 
 @jit
@@ -32,9 +35,10 @@ def charge_generation(tables: Tables, link: int) -> None:
 
 @jit
 def compute_rested_ns(tables: Tables, link: int, time_ns: int) -> int:
-    """On the backbone: return when it may generate from `time_ns` on. It may lead its share by a pair lifetime."""
+    """On the backbone: return when it may generate from `time_ns` on."""
     generator = tables.generators[link]
-    rested_ns = generator.repaid_ns - tables.counters[0].max_age_ns
+    lead_ns = min(tables.counters[0].max_age_ns, MAX_LEAD_GENERATION_COUNT * tables.links[link].generation_ns)
+    rested_ns = generator.repaid_ns - lead_ns
     return int(
         max(rested_ns, time_ns + MIN_REST_PERIOD_COUNT * generator.period_ns) if rested_ns > time_ns else time_ns
     )

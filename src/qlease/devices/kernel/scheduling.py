@@ -118,13 +118,21 @@ def change_pools(tables: Tables, run: int, link_indices: Records, change: int, t
 
 
 @jit_entry_point
-def set_slot_count(tables: Tables, index: int, slot_count: int) -> None:
-    """`free_count` is negative while the processor uses more than `slot_count` slots."""
+def set_slot_count(tables: Tables, index: int, slot_count: int) -> bool:
+    """Return False for lack of space. `free_count` is negative while the processor uses more than its slots.
+
+    Unfinished claims beyond a lower limit are aborted, because an older claim could wait for them in a cycle.
+    """
     processor = tables.processors[index]
-    processor.free_count += slot_count - processor.slot_count
-    processor.slot_count, processor.claim_limit = slot_count, max(slot_count - 1, 1)
+    while processor.claimed_count >= slot_count and hop_claims.abort_younger_claim(tables, index, 0):
+        if not has_headroom(tables):
+            return False
+    processor.free_count += max(slot_count - processor.slot_count, 0)
+    processor.slot_count, processor.claim_limit = max(slot_count, processor.slot_count), max(slot_count - 1, 1)
+    links.remove_excess_slots(processor)
     task = tables.nodes[push_task(tables, 0, kinds.RELEASE_SLOTS, index, 0)]
     task.value = task.execution = 0
+    return True
 
 
 @jit_entry_point

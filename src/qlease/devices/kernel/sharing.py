@@ -33,14 +33,21 @@ class RegionScheduler(Scheduler):
         np.minimum(ends_ns, time_ns, out=ends_ns)
 
     def set_slot_count(self, processor: int, slot_count: int) -> None:
-        """Slots that are in use beyond `slot_count` are not used again."""
+        """A lower `slot_count` limits new claims at once, and the slots when the earlier claims fit them."""
         self._memory.provide_headroom()
-        scheduling.set_slot_count(self._memory.tables, processor, slot_count)
+        while not scheduling.set_slot_count(self._memory.tables, processor, slot_count):
+            self._memory.provide_headroom()
         self._update_next_event()
 
     def are_slots_drained(self, processors: Sequence[int]) -> bool:
         """Return whether none of `processors` uses more than its slot count at `time_ns`."""
-        return bool(self._memory.tables.processors["free_count"][processors].min() >= 0)
+        records = self._memory.tables.processors[processors]
+        return bool(((records["free_count"] >= 0) & (records["slot_count"] <= records["claim_limit"] + 1)).all())
+
+    def measure_link_use(self) -> tuple[Records, Records]:
+        """Return by link the mean time that its heralds so far took to generate, and whether a pair is ordered."""
+        links, generators = self._memory.tables.links, self._memory.tables.generators
+        return generators["herald_count"] * links["generation_ns"].astype(float), links["demand_count"] > 0
 
 
 class BackboneScheduler(Scheduler):

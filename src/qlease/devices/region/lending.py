@@ -29,6 +29,8 @@ SHARE_INTERVAL_NS: Final = 100 * MILLISECOND
 ALLOWANCE_SCALE_NS: Final = 100 * MILLISECOND
 # A share is a multiple of the inverse of this, and leaves each side at least one.
 SHARE_STEP_COUNT: Final = 16
+# While no local run waits for a link, the region keeps at most this multiple of the time for which it has just used it.
+USE_MARGIN_FACTOR: Final = 2
 
 _PART_ROWS: Final = {
     "steps": tables.STEP,
@@ -61,6 +63,8 @@ class RegionalController(Controller[RegionScheduler]):
         self._lent_runs: set[int] = set()
         self._announced_ns = self._unblocked_ns = self._shares_due_ns = 0
         self._shares: dict[int, float] = {}
+        # By link: the time for which the region has used it, and the share that it needs, as of the last interval.
+        self._used_ns, self._needed_shares = np.zeros((2, len(host.testbed.links)))
         self._parts: list[tuple[int, int, Schedule]] = []
         self._forward_ns = NEVER_NS
 
@@ -116,6 +120,8 @@ class RegionalController(Controller[RegionScheduler]):
             del self._return_times_ns[processor]
             self._set_slot_count(processor, testbed.processors[processor].communication_qubits)
         if real_ns >= self._shares_due_ns:
+            self._update_needed_shares(real_ns - self._shares_due_ns + SHARE_INTERVAL_NS)
+            self._shares_due_ns = real_ns + SHARE_INTERVAL_NS
             self._send_shares()
 
     def get_next_due_ns(self) -> int:
@@ -174,9 +180,13 @@ class RegionalController(Controller[RegionScheduler]):
         for number in sorted(self._lent_runs):
             self._host.fault_run(self._host.runs[number])
 
+    def _update_needed_shares(self, elapsed_ns: int) -> None:
+        used_ns, has_orders = self.scheduler.measure_link_use()
+        self._needed_shares = np.where(has_orders, 1, USE_MARGIN_FACTOR * (used_ns - self._used_ns) / elapsed_ns)
+        self._used_ns = used_ns
+
     def _send_shares(self) -> None:
-        """Divide each link that both kinds of run use by the weights of its runs."""
-        self._shares_due_ns = self._events.real_ns + SHARE_INTERVAL_NS
+        """Divide each link that both kinds of run use by their weights. The backbone also gets what is not needed."""
         if not self._lent_runs:
             return
         scale_ns, runs = self._host.testbed.scale(ALLOWANCE_SCALE_NS), self._host.runs
@@ -187,7 +197,11 @@ class RegionalController(Controller[RegionScheduler]):
             weight = math.exp(-runs[number].lease.delay_allowance_ns / max(scale_ns, 1))
             for link in links:
                 weights[link] += weight
-        shares = {link: _compute_share(weight, local[link]) for link, weight in crossing.items() if link in local}
+        shares = {
+            link: _round_share(max(weight / (weight + local[link]), 1 - self._needed_shares.item(link)))
+            for link, weight in crossing.items()
+            if link in local
+        }
         if shares != self._shares:
             self._shares = shares
             self._send_message(self._backbone, LinkShares(shares))
@@ -206,6 +220,5 @@ class RegionalController(Controller[RegionScheduler]):
         return select_rows(rows, numbers[numbers.searchsorted(rows["run"])] == rows["run"])
 
 
-def _compute_share(weight: float, other_weight: float) -> float:
-    step_count = round(SHARE_STEP_COUNT * weight / (weight + other_weight))
-    return min(max(step_count, 1), SHARE_STEP_COUNT - 1) / SHARE_STEP_COUNT
+def _round_share(share: float) -> float:
+    return min(max(round(SHARE_STEP_COUNT * share), 1), SHARE_STEP_COUNT - 1) / SHARE_STEP_COUNT
