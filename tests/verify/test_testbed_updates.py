@@ -19,7 +19,6 @@ from qlease.protocol.node import Kind
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.map_changes import SimulatedOperator, list_testbed_fields
-from tests.expected_failures import expect_failure
 from tests.verify.harness import assert_no_violation, create_cluster, submit_mirror_program, wait_for_results
 
 TIMEOUT_NS = 30 * SECOND
@@ -155,13 +154,10 @@ def test_lifetime_rises_only_without_programs_of_a_shorter_one():
     assert [history.can_run(version) for version in (1, 2, 3)] == [False, True, False]
 
 
-@expect_failure(
-    "the workers apply the lifetime of their own version to every run", "assert not report.violation_counts"
-)
 def test_program_that_arrives_while_the_lifetime_rises_uses_no_pair_beyond_its_own():
     first = replace(RING, links=RING.links[:3], success_probability=0.005)
     cluster = create_cluster(first)
-    auditor, longer = SimulatedAuditor(cluster), replace_testbed(cluster.layout, replace(first, pair_lifetime_ms=400))
+    auditor, longer = SimulatedAuditor(cluster), replace_testbed(cluster.layout, replace(first, pair_lifetime_ms=1e5))
     cluster.run_until(SECOND)
     cluster.call(
         cluster.groups[0], ChangeMap("test", encode_map(replace(cluster.cluster_map, layout=longer))), NoneType

@@ -264,6 +264,8 @@ class RunPlan(msgspec.Struct, array_like=True):
     has_relaxation: bool = False
     options: RunOptions = RunOptions()
     pair_noise: PairNoise | None = None
+    # The pair lifetime of the program's version of the testbed, which an update may have exceeded.
+    lifetime_ns: int | None = None
 
 
 class Lease(msgspec.Struct, array_like=True, gc=False):

@@ -55,7 +55,8 @@ def order_pairs(tables: Tables, index: int) -> None:
     elif attempt.generation_step:
         order_pair(tables, index, 0 if attempt.generation_step > 0 else hop_count - 1)
     else:
-        earliest_ns = _compute_due_ns(tables, index) - counters.max_age_ns if counters.commit_ns >= 0 else 0
+        max_age_ns = tables.runs[attempt.run].max_age_ns
+        earliest_ns = _compute_due_ns(tables, index) - max_age_ns if counters.commit_ns >= 0 else 0
         for position in range(hop_count):
             link = tables.hops[index, position].link
             if counters.commit_ns >= 0 and take_spare(tables, index, position, earliest_ns):
@@ -119,7 +120,7 @@ def check_cutoff(tables: Tables, index: int) -> None:
         fail_attempt(tables, index, _ROUTE_TIMEOUT if spare_ns <= 0 else _LOW_FIDELITY, counters.now_ns)
     elif attempt.heralded_count < attempt.hop_count:
         schedule_event(tables, counters.now_ns + min(spare_ns, budget_ns), CUTOFF, index, 0)
-    elif attempt.oldest_ns + counters.max_age_ns <= due_ns + counters.pause_ns:
+    elif attempt.oldest_ns + tables.runs[attempt.run].max_age_ns <= due_ns + counters.pause_ns:
         fail_attempt(tables, index, _TOO_OLD, counters.now_ns)
     else:
         for position in range(1, attempt.hop_count if counters.commit_ns >= 0 else 0):
@@ -199,9 +200,10 @@ def _add_pair(tables: Tables, index: int, position: int) -> None:
     link.booking_turn += link.booking_turn <= 0 and not needs_booking(attempt)
     attempt.heralded_count += 1
     attempt.first_herald_ns = min(attempt.first_herald_ns, counters.now_ns)
-    is_oldest = hop.birth_ns + counters.max_age_ns < attempt.expiry_ns
+    expiry_ns = hop.birth_ns + tables.runs[attempt.run].max_age_ns
+    is_oldest = expiry_ns < attempt.expiry_ns
     if is_oldest:
-        attempt.expiry_ns, attempt.oldest_ns = hop.birth_ns + counters.max_age_ns, hop.birth_ns + hop.pause_ns
+        attempt.expiry_ns, attempt.oldest_ns = expiry_ns, hop.birth_ns + hop.pause_ns
     if attempt.key == SPARE_KEY:
         attempt.start_ns = counters.now_ns
         store_spare(tables, index, attempt.expiry_ns - (_compute_due_ns(tables, index) - counters.now_ns))

@@ -15,6 +15,7 @@ from qlease.model.part_graph import MEASUREMENT, REMOTE, Role, decode_part_graph
 from qlease.model.settings import Settings
 from qlease.model.swapping import Swapping, choose_generation_step, choose_swapping
 from qlease.model.testbed import Testbed
+from qlease.model.timing import compute_max_age_ns
 from qlease.protocol.reports import RunPlan
 
 _frame_decoder = msgspec.msgpack.Decoder(FrameGraph)
@@ -43,6 +44,7 @@ class RunTables(NamedTuple):
     inputs: Records
     frame_nodes: Records = np.zeros(0, records.FRAME_NODE)
     frame_edges: Records = np.zeros(0, records.EDGE)
+    max_age_ns: int = records.NEVER_NS
 
 
 def load_plan(testbed: Testbed, settings: Settings, plan: RunPlan) -> RunTables:
@@ -52,6 +54,7 @@ def load_plan(testbed: Testbed, settings: Settings, plan: RunPlan) -> RunTables:
     routes["round_count"] = list(chain.from_iterable(plan.placement.purification_rounds)) or 0
     header = (plan.operation_count, plan.executions, plan.execution_path_ns, graph.defers_corrections, swapping)
     run = RunTables(*header, graph.rows, graph.edges, routes, stops, graph.list_arrivals())
+    run = run._replace(max_age_ns=compute_max_age_ns(testbed, plan.lifetime_ns))
     if not plan.has_frame:
         return run
     frame = RunFrame(plan)

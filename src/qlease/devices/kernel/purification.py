@@ -156,7 +156,7 @@ def _discard_inputs(tables: Tables, index: int, position: int, number: int) -> N
 def _record_oldest_pair(tables: Tables, attempt: Record, hop: Record, pair: Record) -> None:
     """A hop's first `pair` survives its rounds, so the output has the earliest expiry of its inputs."""
     attempt.first_herald_ns = min(attempt.first_herald_ns, pair.birth_ns + tables.links[hop.link].delay_ns)
-    expiry_ns = pair.birth_ns + tables.counters[0].max_age_ns
+    expiry_ns = pair.birth_ns + tables.runs[attempt.run].max_age_ns
     if expiry_ns < attempt.expiry_ns:
         attempt.expiry_ns, attempt.oldest_ns = expiry_ns, pair.birth_ns + pair.pause_ns
 

@@ -71,6 +71,7 @@ class Scheduler:
             execution_path_ns=tables.execution_path_ns,
             defers_corrections=tables.defers_corrections,
             **convert_swapping(tables.swapping),
+            max_age_ns=min(tables.max_age_ns, int(self._counters.max_age_ns)),
             row_count=len(tables.rows),
             route_count=len(tables.routes),
             frame_node_count=len(tables.frame_nodes),

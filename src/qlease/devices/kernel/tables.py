@@ -96,7 +96,7 @@ STOP: Final = _define_record(int32="processor link", float64="werner_parameter")
 RUN: Final = _define_record(
     "number version operation_count executions execution_path_ns rank_limit allowance_ns defers_corrections "
     "tracking_worker first_row first_edge first_route first_stop first_frame_node first_frame_edge frame_node_count "
-    "is_sequential cutoff_ns row_count route_count unleased open_paths attempt_count join_count "
+    "is_sequential cutoff_ns max_age_ns row_count route_count unleased open_paths attempt_count join_count "
     "busy_until_ns is_faulted",
     float64="coherence_ns min_fidelity fidelity_sum",
 )

@@ -36,15 +36,20 @@ class StepProcessor:
         self._executor = Executor(host.testbed, host.layout.processor_workers, host.random.getrandbits(64))
         self._lifetime_ns = min(compute_usable_lifetime_ns(host.testbed), tables.NEVER_NS >> 2)
         self._max_age_ns = min(compute_max_age_ns(host.testbed), self._lifetime_ns)
+        # By run with a shorter lifetime than the devices' version of the testbed, the difference.
+        self._shortfalls_ns: dict[int, int] = {}
         self._steps, self._locals, self._messages = bytearray(), bytearray(), bytearray()
         self._due_ns = tables.NEVER_NS
 
     def start_run(self, run: Run, plan: RunPlan) -> None:
+        if (shortfall_ns := self._lifetime_ns - compute_usable_lifetime_ns(self._host.testbed, plan.lifetime_ns)) > 0:
+            self._shortfalls_ns[run.number] = shortfall_ns
         is_tracker = run.tracking_worker == self._worker
         self._send_messages(self._executor.start_run(plan, run.tracking_worker, is_tracker, self._events.real_ns))
 
     def stop_run(self, run: int) -> None:
         self._executor.stop_run(run)
+        self._shortfalls_ns.pop(run, None)
 
     def add_schedule(self, part: SchedulePart) -> None:
         is_remote = self._worker != self._host.layout.controller
@@ -112,7 +117,7 @@ class StepProcessor:
         is_late = (steps["roles"] & tables.IS_LATE > 0) | (steps["roles"] & tables.AWAITS_CORRECTION > 0) & (
             delays_ns > 0
         )
-        if self._fault_late_runs(steps, is_late | is_end & (steps["age_ns"] > self._lifetime_ns)):
+        if self._fault_late_runs(steps, is_late | is_end & (steps["age_ns"] > self._get_lifetimes_ns(steps))):
             is_kept = self._executor.mark_started(steps)
             steps, is_end, delays_ns = select_rows(steps, is_kept), is_end[is_kept], delays_ns[is_kept]
         delays_ns = delays_ns[is_end]
@@ -131,10 +136,13 @@ class StepProcessor:
         return uses_ns
 
     def _mark_expired(self, steps: Records) -> Records:
-        is_expired: Records = (steps["hop_count"] > 0) & (
-            self._host.timeline.now_ns - steps["birth_ns"] > self._max_age_ns
-        )
+        lifetimes_ns = self._get_lifetimes_ns(steps)
+        max_ages_ns = lifetimes_ns + -lifetimes_ns // (CLOCK_DRIFT_DIVISOR + 1)
+        is_expired: Records = (steps["hop_count"] > 0) & (self._host.timeline.now_ns - steps["birth_ns"] > max_ages_ns)
         return is_expired
+
+    def _get_lifetimes_ns(self, steps: Records) -> Records | int:
+        return self._lifetime_ns - sum(ns * (steps["run"] == run) for run, ns in self._shortfalls_ns.items())
 
     def _fault_late_runs(self, steps: Records, is_late: Records) -> bool:
         """Return whether any step is late."""

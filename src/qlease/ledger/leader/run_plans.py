@@ -18,6 +18,7 @@ DEADLINE_LEAD_RANGE_NS = (80 * MILLISECOND, 400 * MILLISECOND)
 # with this start and duration, as shares of its deadline. See journal/placement-horizon.md.
 SCHEDULE_START_SHARE = 1 / 16
 SCHEDULE_DURATION_SHARE = 1 / 3
+_MAX_LIFETIME_NS = 1 << 62
 _MAX_RENEWAL_NS = compute_renewal_interval_ns(MAX_REPORT_INTERVAL_NS)
 # A wait costs a program less if it has more parallel operations. So one without a deadline yields for the first value
 # times the logarithm of its parallelism, which counts up to the second.
@@ -114,4 +115,5 @@ class PlanBuilder:
             has_relaxation=compiled.has_relaxation,
             options=compiled.demand.options,
             pair_noise=compiled.demand.pair_noise,
+            lifetime_ns=min(program.history.testbed.lifetime_ns, _MAX_LIFETIME_NS),
         )
