@@ -4,10 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.catalog.regional.messages import TAKEOVER_NS
+from qlease.model.program import ProgramStatus
 from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import AdmitProgram
 from qlease.protocol.layout import get_coordinator
+from qlease.protocol.ledger_api import GetProgram, PlaceProgram
 from qlease.verify.simulation.map_changes import SimulatedOperator, list_testbed_fields
 from tests.catalog.regions import RegionalCluster, build_program
+from tests.scheduler.demands import build_demand
 from tests.verify.tight_deadlines import build_submission, submit_with_tightest_deadline
 
 
@@ -109,3 +113,29 @@ def test_programs_across_regions_give_up_the_data_qubits_that_a_testbed_update_r
     cluster.run_for(1)
     assert sum(record.placement is not None for record in cluster.get_state().programs.values()) == 1
     cluster.finish_programs()
+
+
+def test_schedulers_start_anew_and_programs_are_adopted_when_the_catalog_returns_to_an_earlier_state():
+    cluster = RegionalCluster(coordinator_count=3)
+    cluster.submit_now(build_program((4, 5), 0.5))
+    old_disks = {name: cluster.disks[name].clone() for name in cluster.groups[0]}
+    submit_competing_programs(cluster)
+    for name in old_disks:
+        cluster.crash_node(name)
+    cluster.disks.update(old_disks)
+    for name in old_disks:
+        cluster.start_node(name)
+    assert len(cluster.finish_programs()) == 4
+
+
+def test_rebuilt_shard_learns_of_the_programs_that_it_has_lost_from_every_region():
+    cluster = RegionalCluster()
+    for region, program_id in enumerate(["0a", "0b"]):
+        request = AdmitProgram(program_id, "ada", build_demand(qubit_count=1))
+        cluster.call(cluster.layout.rank_schedulers(region), request, PlaceProgram)
+    cluster.run_for(1)
+    cluster.simulator.get_node("ledger-0-c0").state.record.is_awaiting_losses = True
+    cluster.run_for(2)
+    statuses = [cluster.call(cluster.groups[1], GetProgram(key, "ada"), ProgramStatus) for key in ("0a", "0b")]
+    assert [status.state for status in statuses] == ["failed", "failed"]
+    assert cluster.monitor.check_after_programs() == []
