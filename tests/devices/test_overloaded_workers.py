@@ -5,7 +5,6 @@ import pytest
 from qlease.devices.kernel.executor import Executor
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
-from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, submit_mirror_program
 
 # Two busy links give an executor this many steps per second.
@@ -35,14 +34,36 @@ def test_worker_with_spare_capacity_loses_every_other_time_slice(worker):
     assert count_events(cluster, "remote_operations") - operation_count > 0.8 * STEP_RATE
 
 
-@expect_failure("the controller does not wait for an executor", '"rollbacks") == 0')
-def test_executor_that_needs_more_than_its_core_causes_no_rollback(monkeypatch):
-    cluster, process_inputs = start_programs(), Executor.process_inputs
+def slow_down_executor(cluster, monkeypatch, load):
+    """Make the steps of both programs take `load` cores."""
+    process_inputs = Executor.process_inputs
 
     def process_slowly(executor, steps, messages, now_ns):
-        cluster.simulator.hosts["worker-1"].process.local_time_ns += round(1.3 * len(steps) * SECOND / STEP_RATE)
+        cluster.simulator.hosts["worker-1"].process.local_time_ns += round(load * len(steps) * SECOND / STEP_RATE)
         return process_inputs(executor, steps, messages, now_ns)
 
     monkeypatch.setattr(Executor, "process_inputs", process_slowly)
+
+
+def test_executor_that_needs_more_than_its_core_causes_no_rollback(monkeypatch):
+    cluster = start_programs()
+    slow_down_executor(cluster, monkeypatch, 1.3)
     cluster.simulator.run_for(2 * SECOND)
     assert count_events(cluster, "rollbacks") == 0
+
+
+@pytest.mark.parametrize("load", [1.3, 2])
+def test_overloaded_executor_settles_near_its_capacity_and_recovers(monkeypatch, load):
+    cluster = start_programs()
+    slow_down_executor(cluster, monkeypatch, load)
+    cluster.simulator.run_for(SECOND)
+    rollback_count, operation_count = (count_events(cluster, name) for name in ("rollbacks", "remote_operations"))
+    cluster.simulator.run_for(2 * SECOND)
+    # An operation has two steps.
+    assert count_events(cluster, "remote_operations") - operation_count > 0.7 * STEP_RATE / load
+    monkeypatch.undo()
+    cluster.simulator.run_for(SECOND // 2)
+    operation_count = count_events(cluster, "remote_operations")
+    cluster.simulator.run_for(SECOND)
+    assert count_events(cluster, "remote_operations") - operation_count > 0.4 * STEP_RATE
+    assert count_events(cluster, "rollbacks") == rollback_count

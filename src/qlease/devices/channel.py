@@ -49,6 +49,7 @@ class Channel:
         self.sent_frame_count = 0
         self.latency = RoundTripEstimator()
         self._peer_incarnation = self.peer_relay_round_trip_ns = self.peer_lookahead_ns = 0
+        self.peer_row_cost_ns = 0.0
         self._reset_sequences()
 
     def _reset_sequences(self) -> None:
@@ -97,6 +98,7 @@ class Channel:
         self.heard_ns = now_ns
         self.contact_ns = max(self.contact_ns, now_ns - frame.silence_ns)
         self.peer_relay_round_trip_ns, self.peer_lookahead_ns = frame.relay_round_trip_ns, frame.lookahead_ns
+        self.peer_row_cost_ns = frame.row_cost_ns
         if not self.joins_controllers:
             self._host.pacing.record_stall(max(now_ns + self._peer_offset_ns - frame.sent_ns, frame.stall_ns))
         if now_ns >= self._next_sample_ns:
@@ -151,6 +153,7 @@ class Channel:
                 self._host.relay.latency.round_trip_ns,
                 now_ns - self.heard_ns,
                 self._host.pacing.lookahead_ns,
+                self._host.pacing.row_cost_ns,
             )
         )
 

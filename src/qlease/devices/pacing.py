@@ -36,6 +36,7 @@ class Pacing:
 
     If it cannot keep `pause_lead_ns`, its links pause. That is longer under load, to leave executors time for a stall.
     `stall_ns` is the longest recent wait of a message or a timer, on this worker or one that has told it.
+    `row_cost_ns` is what a row of its parent costs this worker, or the slowest executor of its region.
     """
 
     def __init__(self, testbed: Testbed, settings: Settings) -> None:
@@ -46,7 +47,7 @@ class Pacing:
         self._min_lookahead_ns = compute_min_lookahead_ns(testbed, settings)
         self.max_lookahead_ns = max(compute_max_lookahead_ns(testbed, settings), self._min_lookahead_ns)
         self.stall_ns = self._earlier_stall_ns = 0
-        self._load = 0.0
+        self._load = self.row_cost_ns = 0.0
         self.update_durations(0, 0, 1)
 
     def record_stall(self, duration_ns: int) -> None:

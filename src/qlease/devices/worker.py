@@ -105,7 +105,7 @@ class Worker:
         self._turn_start_ns: int | None = None
         self._faulted_sessions: dict[ShardSession, None] = {}
         self._is_idle = True
-        self._lag_ns = self._busy_ns = 0
+        self._lag_ns = self._busy_ns = self._window_busy_ns = 0
         self._busy_fraction = 0.0
         timeline.schedule(timeline.now_ns, self._run_timers, timeline.now_ns)
 
@@ -351,11 +351,9 @@ class Worker:
             return
         self._clock.read_clock()
         now_ns = self._timeline.now_ns
+        self._update_load()
         self._update_pacing(now_ns - due_ns)
         self._drop_deferred_messages(now_ns)
-        if now_ns - self._window_start_ns >= LOAD_WINDOW_NS:
-            self._busy_fraction = self._busy_ns / (now_ns - self._window_start_ns)
-            self._busy_ns, self._window_start_ns = 0, now_ns
         if self._processor:
             self._processor.check_timeouts()
         if self._controller:
@@ -379,6 +377,19 @@ class Worker:
         for run, time_ns in times_ns.items():
             if host.is_run_over(run) or now_ns - time_ns > self._max_deferral_ns:
                 del host.deferred[run]
+
+    def _update_load(self) -> None:
+        pacing, now_ns, busy_ns, self._busy_ns = self._host.pacing, self._timeline.now_ns, self._busy_ns, 0
+        self._window_busy_ns += busy_ns
+        if now_ns - self._window_start_ns >= LOAD_WINDOW_NS:
+            self._busy_fraction = self._window_busy_ns / (now_ns - self._window_start_ns)
+            self._window_busy_ns, self._window_start_ns = 0, now_ns
+        if self._controller:
+            costs_ns = {peer: item.peer_row_cost_ns for peer, item in self._channels.items() if peer != self._parent}
+            self._controller.backlog.costs_ns, pacing.row_cost_ns = costs_ns, max(costs_ns.values(), default=0)
+        elif self._processor:
+            self._processor.cost_meter.add_interval(now_ns - self._paced_ns, busy_ns)
+            pacing.row_cost_ns = self._processor.cost_meter.cost_ns
 
     def _update_pacing(self, timer_delay_ns: int) -> None:
         """Follow the stalls, the slowest path and the load, and sample how long the controller has paused."""

@@ -62,6 +62,7 @@ class BackboneController(Controller[BackboneScheduler]):
         own_rows = steps.get(self._worker, schedule.steps[:0]), local_rows.get(self._worker, schedule.locals[:0])
         self._send_rows(real_ns, clock_ns, *own_rows)
         for region, runs in sorted(self._region_runs.items()):
+            self.backlog.add_rows(region, len(steps.get(region, ())), len(local_rows.get(region, ())))
             step_block, local_block, slot_block, period_block = (
                 pack_group(rows, region) for rows in (steps, local_rows, slots, periods)
             )

@@ -6,6 +6,7 @@ from typing import Final, Generic, TypeVar
 
 import numpy as np
 
+from qlease.devices.backpressure import BacklogEstimator
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel.loading import load_plan
 from qlease.devices.kernel.scheduler import Schedule, Scheduler
@@ -22,6 +23,8 @@ from qlease.protocol.reports import ReadyReport, RunPlan
 MAX_EVENTS_PER_TURN: Final = 32_768
 # A worker with real-time priority would otherwise starve the other processes of a one-core host, such as a tunnel's.
 MAX_BUSY_FRACTION: Final = 0.85
+# A step can wait for the turn of its executor that is under way, and for its own. So can its bits.
+BACKLOG_WAIT_COUNT: Final = 4
 MAX_LOADING_NS: Final = 5 * MILLISECOND
 
 SchedulerT = TypeVar("SchedulerT", bound=Scheduler, covariant=True)
@@ -54,6 +57,7 @@ class Controller(Generic[SchedulerT]):
         self._events = host.events
         self._send_message = send_message
         self._pacing = host.pacing
+        self.backlog = BacklogEstimator(host.events)
         self._herald_count = self._pause_ns = self._rested_ns = 0
         seed = host.random.getrandbits(64)
         self.scheduler = scheduler_type(
@@ -132,8 +136,13 @@ class Controller(Generic[SchedulerT]):
             if not self._is_leased(session.expires_ns):
                 for number in sorted(session.leased_runs & self._started):
                     host.fault_run(host.runs[number])
-        earliest_ns = events.real_ns + self._pacing.pause_lead_ns
-        self._pause_ns += self.scheduler.advance(earliest_ns, self._get_horizon_ns(), MAX_EVENTS_PER_TURN)
+        backlog_ns = max(self.backlog.drained_ns - events.real_ns, 0)
+        earliest_ns = events.real_ns + self._pacing.pause_lead_ns + BACKLOG_WAIT_COUNT * backlog_ns
+        horizon_ns = self._get_horizon_ns()
+        if self._pacing.row_cost_ns:
+            # An executor takes a part as a whole, so a long one would delay its first steps.
+            horizon_ns = min(horizon_ns, max(earliest_ns, self.scheduler.next_event_ns) + self._pacing.tick_ns)
+        self._pause_ns += self.scheduler.advance(earliest_ns, horizon_ns, MAX_EVENTS_PER_TURN)
         schedule = self.scheduler.take_schedule()
         self._herald_count += len(schedule.heralds)
         self._report_heralds(schedule.heralds)
@@ -144,9 +153,11 @@ class Controller(Generic[SchedulerT]):
             host.fault_run(host.runs[number])
 
     def _get_turn_due_ns(self) -> int:
-        """Return when the horizon is one tick beyond the next event."""
-        end_ns = self.scheduler.next_event_ns + self._pacing.tick_ns
-        return end_ns - self._pacing.lookahead_ns if end_ns <= self._get_limit_ns() else NEVER_NS
+        """Return when the horizon is one tick beyond the next event, and beyond the waits for the backlog."""
+        pacing, end_ns = self._pacing, self.scheduler.next_event_ns + self._pacing.tick_ns
+        max_backlog_ns = max(pacing.lookahead_ns - pacing.pause_lead_ns - pacing.tick_ns, 0) // BACKLOG_WAIT_COUNT
+        due_ns = max(end_ns - pacing.lookahead_ns, self.backlog.drained_ns - max_backlog_ns)
+        return due_ns if end_ns <= self._get_limit_ns() else NEVER_NS
 
     def _get_limit_ns(self) -> int:
         """Return the network time beyond which events depend on a message that has not arrived."""
@@ -216,4 +227,5 @@ class Controller(Generic[SchedulerT]):
         """Send the rows to their executors. The first two arguments are those of `SchedulePart`."""
         groups = [dict(group_rows(rows, rows["worker"])) for rows in (steps, local_rows)]
         for worker in sorted(groups[0].keys() | groups[1].keys()):
+            self.backlog.add_rows(worker, *(len(rows.get(worker, ())) for rows in groups))
             self._send_message(worker, SchedulePart(time_ns, clock_ns, *(pack_group(rows, worker) for rows in groups)))

@@ -5,6 +5,7 @@ from typing import Final
 
 import numpy as np
 
+from qlease.devices.backpressure import RowCostMeter
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel import tables
 from qlease.devices.kernel.executor import Executor
@@ -40,6 +41,7 @@ class StepProcessor:
         self._shortfalls_ns: dict[int, int] = {}
         self._steps, self._locals, self._messages = bytearray(), bytearray(), bytearray()
         self._due_ns = tables.NEVER_NS
+        self.cost_meter = RowCostMeter()
 
     def start_run(self, run: Run, plan: RunPlan) -> None:
         if (shortfall_ns := self._lifetime_ns - compute_usable_lifetime_ns(self._host.testbed, plan.lifetime_ns)) > 0:
@@ -75,7 +77,9 @@ class StepProcessor:
         self._due_ns = tables.NEVER_NS
         if self._locals:
             local_rows, self._locals = np.frombuffer(self._locals, tables.LOCAL_ROW), bytearray()
-            reporting.report_local_rows(self._host, select_rows(local_rows, self._executor.mark_started(local_rows)))
+            local_rows = select_rows(local_rows, self._executor.mark_started(local_rows))
+            self.cost_meter.add_rows(0, len(local_rows))
+            reporting.report_local_rows(self._host, local_rows)
         if self._steps or self._messages:
             steps, messages = np.frombuffer(self._steps, tables.STEP), np.frombuffer(self._messages, tables.MESSAGE)
             self._steps, self._messages = bytearray(), bytearray()
@@ -92,6 +96,7 @@ class StepProcessor:
         host, executor = self._host, self._executor
         self._fault_late_runs(steps, self._mark_expired(steps))
         steps = select_rows(steps, executor.mark_started(steps))
+        self.cost_meter.add_rows(len(steps), 0)
         if not (is_started := executor.mark_started(messages)).all():
             # The frame that a tracker has rebuilt can arrive before this worker's lease.
             early = select_rows(messages, ~is_started)
