@@ -15,7 +15,7 @@ from qlease.model.program import ProgramStatus, Submission
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol import ledger_api as api
 from qlease.protocol.node import Kind
-from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, choose_pacing
+from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, choose_pacing, compute_run_weight
 from qlease.raft.replica import Replica
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulation.audit import SimulatedAuditor
@@ -77,6 +77,8 @@ def test_idle_shard_does_not_hold_the_last_report_of_a_program(seed):
 def test_slow_commits_and_many_workers_lengthen_the_batches_up_to_a_limit():
     idle = choose_pacing(1, 2, MILLISECOND)
     assert idle < choose_pacing(1, 2, 10 * MILLISECOND) < choose_pacing(1, 90, MILLISECOND)
+    assert compute_run_weight(50, MILLISECOND) < 1 / 3 < compute_run_weight(50, 7 * MILLISECOND)
+    assert compute_run_weight(50, SECOND) == compute_run_weight(2000, MILLISECOND) == 1
     assert choose_pacing(1000, 1000, SECOND).report_interval_ns == MAX_REPORT_INTERVAL_NS
 
 

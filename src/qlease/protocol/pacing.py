@@ -64,9 +64,10 @@ class ShardPacing(NamedTuple):
 BUSIEST_PACING: Final = ShardPacing(MAX_REPORT_INTERVAL_NS, MAX_HOLD_NS, MAX_HOLD_NS + MIN_REPORT_INTERVAL_NS)
 
 
-def compute_run_weight(operation_count: int) -> float:
-    """Return the share of a run that a program counts as in `choose_pacing`."""
-    return min(MIN_RUN_WEIGHT + operation_count / FULL_RUN_OPERATION_COUNT, 1)
+def compute_run_weight(operation_count: int, commit_latency_ns: int) -> float:
+    """Return the share of a run that a program counts as in `choose_pacing`. Slow hosts cannot afford more entries."""
+    slowdown = max(commit_latency_ns / INTERVAL_PER_RUN_NS, 1)
+    return min((MIN_RUN_WEIGHT + operation_count / FULL_RUN_OPERATION_COUNT) * slowdown, 1)
 
 
 def choose_pacing(run_count: float, worker_count: int, commit_latency_ns: int) -> ShardPacing:

@@ -48,7 +48,7 @@ class ReportBatcher:
         self.queue = ReportQueue(environment.read_clock, lambda worker: worker in state.layout.generator_workers)
         self.has_backlog = False
         self._confirmations: list[bytes] = []
-        self.applied_bytes = self._proposed_bytes = self._latency_ns = self._confirmed_us = 0
+        self.applied_bytes = self._proposed_bytes = self.latency_ns = self._confirmed_us = 0
         self._max_unapplied_bytes: float = INITIAL_UNAPPLIED_BYTES
         self._apply_time_ns = replica.apply_time_ns
         self.proposed_ns = environment.read_clock()
@@ -73,7 +73,7 @@ class ReportBatcher:
         return round(self.queue.byte_count / self._max_unapplied_bytes * MAX_UNAPPLIED_NS) if is_measured else 0
 
     def update_pacing(self, run_count: float, worker_count: int) -> ShardPacing:
-        self.queue.worker_count, self.pacing = worker_count, choose_pacing(run_count, worker_count, self._latency_ns)
+        self.queue.worker_count, self.pacing = worker_count, choose_pacing(run_count, worker_count, self.latency_ns)
         if self._environment.read_clock() < self._recovered_ns:
             self.pacing = choose_pacing(0, 0, 0)._replace(report_interval_ns=self.pacing.report_interval_ns)
         self._replica.set_batch_interval(self.pacing.entry_interval_ns)
@@ -152,4 +152,4 @@ class ReportBatcher:
     def _record_latency(self, _: object) -> None:
         # The wait for the next entry is chosen here, so it must not count as a sign of load.
         latency_ns = self._replica.read_log_time() - 1000 * self._state.record.time_us
-        self._latency_ns += (min(latency_ns, self.pacing.report_interval_ns) - self._latency_ns) // LATENCY_SAMPLE_COUNT
+        self.latency_ns += (min(latency_ns, self.pacing.report_interval_ns) - self.latency_ns) // LATENCY_SAMPLE_COUNT

@@ -242,8 +242,8 @@ class LeaseService:
         programs, horizon_us = self._state.live_runs.values(), self._state.record.time_us + DEADLINE_HORIZON_NS // 1000
         deadlines = ((item.record.submitted_us, item.compiled.demand.deadline_s) for item in programs)
         is_urgent = any(time_s is not None and start_us + 1e6 * time_s < horizon_us for start_us, time_s in deadlines)
-        run_count = 0 if is_urgent else sum(compute_run_weight(program.progress.total_count) for program in programs)
-        self.batcher.update_pacing(run_count, len(self._programs_by_worker))
+        weights = (compute_run_weight(program.progress.total_count, self.batcher.latency_ns) for program in programs)
+        self.batcher.update_pacing(0 if is_urgent else sum(weights), len(self._programs_by_worker))
 
     def _get_batch_due_ns(self) -> int:
         """Timeouts and renewals follow log time, which only an entry advances. So a batch may have no report."""
