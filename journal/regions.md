@@ -25,12 +25,12 @@ One controller scheduled the whole testbed. On a one-core host it took 0.75 of t
   My first design had no such limit, and rolled a crossing run back when a period came too late. A late backbone now only pauses the regions, and its lookahead follows theirs instead of being the maximum.
 - **Failures.** The backbone's steps pass through the regions. One that has waited for 200 ms stops forwarding and continues alone, so it needs no lease and no reply, and no result rests on a link that was used twice.
   That also gives the backbone a channel per region instead of one per executor.
-- **Slots.** A processor of a crossing run gives the backbone half of its slots. The region drains them first, and takes them back a lifetime after the run.
+- **Slots.** A processor of a crossing run gives the backbone up to half of its slots. The region drains them first, and takes them back a lifetime after the run. Meanwhile it [borrows the idle ones](#idle-slots).
 - **Fairness.** Precedence alone would let a crossing run starve a local one. The region knows the leases of both, and gives the backbone a share of each common link by their allowances.
 
 With links whose every attempt succeeds, the local program first starved in spite of its share: the gaps were one attempt long, and off its grid. It now starts an attempt at a period's end, and the backbone rests for at least four.
 
-## What regions cost
+## What regions cost with a static split of slots
 
 In the simulator, with 1 ms of one-way latency and a stall of 5 to 25 ms per worker and second: `reference` at its peak, seed 12, 5 s after 3 s, one deterministic run each. No run had a rollback.
 
@@ -52,7 +52,23 @@ The large programs of `service` on a 16 x 24 grid at their full rate per process
 | With 16 slots, so that each side has 8 | 1.59, 14.2 | 3.9, 10.6 |
 
 I had expected the later start and the shares to matter. They cost about 0.2 s, and the rest is the static split of slots: four links with one credit each make 77% of their rate.
-A region could borrow the backbone's idle slots for one-hop pairs, whose hold is known at their birth. That needs the backbone's slot use in advance, and revocable credits. It is not built.
+
+## Idle slots
+
+Over 40 s the loss was larger, because programs accumulated: a median of 2.55 s against 1.55, and 135,000 operations/s against 141,000. The backbone uses about one of its four slots on average.
+The same workload with another seed, for 24 s, without the first third:
+
+| Slots of a lent processor | All: median, p90, s | `adjacent`: median, p99 | `pinned`: median, p90 |
+|---|---|---|---|
+| Four each | 2.00, 6.5 | 1.60, 8.1 | 7.4, 20.7 |
+| The same, with four bookings each instead of three, which can deadlock | 2.11, 6.5 | 1.70, 8.1 | 6.4, 15.0 |
+| The region lends credits from all eight, which is unsound | 1.56, 5.2 | 1.20, 5.1 | 6.6, 17.7 |
+| **The same, but a success counts only if a slot was really free** | **1.60, 5.4** | **1.28, 5.2** | **7.1, 19.4** |
+
+The backbone sends each processor's peak use per millisecond. A peak per turn of 25 ms would have been three of four slots nearly always. I had first thought that credits must be revoked, but the rule that shares the links
+serves here too: ignore the success, and draw again. A half that can wait for a lifetime still needs one of the region's own slots, so no announcement has to reach that far.
+
+Crossing routes remain limited to three bookings at each end, which is about 330 operations/s. An end needs no spare slot, so a fourth would be sound there, but a route that swaps at that processor could then starve.
 
 ## On one-core hosts
 
@@ -63,3 +79,15 @@ Questions that one machine cannot answer, because its stalls hit all processes a
 3. What does the backbone cost per crossing operation, and so where is its limit?
 
 The smallest testbed with regions is `large`, which needs about 100 hosts at its peak.
+
+100 one-core hosts, 5 coordinators, 10 shards, 4 regions with 4 executors each, TLS, fsync on, `time_scale` 1, with the static split. One run each. No checked answer was wrong.
+
+| Workload | Operations/s | Rollbacks | Waits, s |
+|---|---|---|---|
+| `service` at 200 programs/s | 74,600 | 569 | Large: median 2.8, p99 22.2. Small: 0.75, 7.1 |
+| At 250 programs/s | 85,360, with 6% refused | 808 | |
+| `adjacent`, 162,000/s offered | 119,612 | 8,373 | 50 programs unfinished after 20 s more |
+
+The regions were not the limit, and no region gave up on the backbone. The hosts lost up to 55% of their time to the hypervisor. A shard's leader took 0.8 of its host at 7,500 operations/s, with 2,700 packets/s,
+and most rollbacks came from a leader that found all of its workers late at once. Under overload a controller then resent copies of heralds at 42 MB/s, fell silent, and was moved.
+A regional controller took 0.65 of its host at 18,000 operations/s and 50 programs/s, and the backbone 0.5. Most of both is per shard and per turn.

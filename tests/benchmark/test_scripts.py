@@ -46,7 +46,9 @@ SCRIPTS_WITH_GIVEN_CLUSTER = {
 }
 # The first two run for minutes, so their test ends at the first line. `heavy_users` is a module of `isolation`.
 # `online_changes` runs for minutes too, and `next_release` is its module.
+# `simqn_peer` needs SimQN. `ssh_deployment` needs root and an SSH server, and `systemctl` is its module.
 OTHER_SCRIPTS = {"memory", "operations", "heavy_users", "online_changes", "next_release"}
+OTHER_SCRIPTS |= {"simqn_peer", "ssh_deployment", "systemctl"}
 
 
 def start_script(name, arguments, environment=None):

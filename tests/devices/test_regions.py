@@ -1,6 +1,7 @@
 """Regional controllers and the backbone share links and slots. All times are virtual."""
 
 from collections import Counter
+from functools import partialmethod
 from itertools import pairwise
 from random import Random
 
@@ -76,7 +77,9 @@ def count_births(cluster, link, duration_ns):
 
 
 def get_slot_counts(cluster, worker):
-    return cluster.simulator.get_node(worker)._controller.scheduler._memory.tables.processors["slot_count"].tolist()
+    """Return the slots that each processor guarantees to the runs of `worker`."""
+    processors = cluster.simulator.get_node(worker)._controller.scheduler._memory.tables.processors
+    return (processors["slot_count"] - processors["backbone_slot_count"]).tolist()
 
 
 @pytest.mark.parametrize("settings", [*({"claim_protocol": name} for name in PROTOCOLS), {"swapping": "sequential"}])
@@ -179,6 +182,39 @@ def test_audit_finds_a_region_that_ignores_the_backbone(monkeypatch, tmp_path):
     # An overlap at the boundary of two windows is reported in both.
     assert stored_report.violation_counts["timing"] >= report.violation_counts["timing"] > 20
     assert {item.subject for item in stored_report.violations} == {"link (0, 1)"}
+
+
+def test_region_uses_the_slots_that_the_backbone_leaves_idle():
+    cluster, auditor = create_regions(communication_qubits=4)
+    submit_mirror_program(cluster, (1, 3), gate_count=600, executions=2)
+    for ends in [(0, 1), (1, 2)]:
+        submit_bulk_program(cluster, ends, executions=25)
+    cluster.run_until(SECOND)
+    counts = count_births(cluster, 0, 3 * SECOND)
+    assert get_slot_counts(cluster, FIRST_REGION)[1] == 2
+    # With one slot of processor 1, the link would make 383 pairs per second instead of 500.
+    assert counts[1] > 3 * 440
+    assert finish_programs(cluster, auditor) == [0] * 3
+
+
+def test_audit_finds_a_region_that_ignores_the_slots_of_the_backbone(monkeypatch):
+    monkeypatch.setattr(RegionScheduler, "add_slot_use", partialmethod(add_no_slot_use, RegionScheduler.add_slot_use))
+    cluster, auditor = create_regions(communication_qubits=4)
+    for ends in [(0, 1), (1, 2), (0, 2), (1, 3), (0, 4)]:
+        submit_bulk_program(cluster, ends, executions=5)
+    assert cluster.run_until_done(60 * SECOND)
+    assert any("more than its 4 slots" in item.message for item in auditor.audit_after_recovery().violations)
+
+
+def add_no_slot_use(scheduler, add_slot_use, processors, first_bucket, counts):
+    add_slot_use(scheduler, processors, first_bucket, 0 * counts)
+
+
+def test_busy_backbone_and_busy_region_stay_within_the_slots():
+    cluster, auditor = create_regions(communication_qubits=4)
+    for ends in [(0, 1), (1, 2), (0, 2), (1, 3), (0, 4)]:
+        submit_bulk_program(cluster, ends, executions=5)
+    assert finish_programs(cluster, auditor) == [0] * 5
 
 
 def test_slots_return_after_the_last_crossing_program():

@@ -29,12 +29,15 @@ class BackbonePart(SchedulePart, tag=2):
     """To a region: the rows of its executors, and its `SLOT_ROW` and `PERIOD_ROW` records.
 
     The backbone has `runs` there, and has announced every period that starts before network time `announced_ns`.
+    `slot_use` has a row of int16 for each of the region's processors, with its peak in the buckets from `first_bucket`.
     """
 
     slots: RowBlock
     periods: RowBlock
     announced_ns: int
     runs: list[int]
+    first_bucket: int
+    slot_use: bytes
 
 
 class LinkShares(msgspec.Struct, array_like=True, gc=False, tag=3):

@@ -16,6 +16,7 @@ from qlease.devices.kernel.links import close_order, find_first_waiter, needs_bo
 from qlease.devices.kernel.pools import report_reservations, store_spare, take_spare
 from qlease.devices.kernel.purification import add_input, finish_round, release_inputs, report_inputs
 from qlease.devices.kernel.routes import fail_attempt, free_attempt
+from qlease.devices.kernel.slot_loans import change_free_slots
 from qlease.devices.kernel.tables import (
     AWAITS_CORRECTION,
     BEGIN_ATTEMPT,
@@ -73,8 +74,8 @@ def handle_herald(tables: Tables, index: int, version: int, position: int, link_
     link = tables.links[link_index]
     link.lent_count -= 1
     if version != tables.attempts[index].version:
-        tables.processors[link.first_end].free_count += 1
-        tables.processors[link.second_end].free_count += 1
+        change_free_slots(tables, link.first_end, 1)
+        change_free_slots(tables, link.second_end, 1)
     elif not tables.attempts[index].round_count:
         _add_pair(tables, index, position)
     elif add_input(tables, index, position):
@@ -242,7 +243,9 @@ def _release_halves(tables: Tables, index: int, position: int, time_ns: int) -> 
             counters.slot_count += 1
             slot.processor, slot.start_ns = stop.processor, hop.start_ns + hop.pause_ns
             herald_ns = hop.birth_ns + tables.links[hop.link].delay_ns
-            slot.end_ns = (max(time_ns, herald_ns) if hop.state == HERALDED else herald_ns) + counters.pause_ns
+            # A pause does not lengthen the storage time of a one-hop pair, and so not its hold either.
+            pause_ns = hop.pause_ns if hop_count == 1 else counters.pause_ns
+            slot.end_ns = (max(time_ns, herald_ns) if hop.state == HERALDED else herald_ns) + pause_ns
     if half_count or stop.is_claimed:
         event = tables.nodes[schedule_event(tables, time_ns, RELEASE_SLOTS, stop.processor, half_count)]
         event.value, event.execution = stop.is_claimed, stop.is_active

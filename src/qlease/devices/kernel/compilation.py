@@ -33,7 +33,7 @@ def compile_kernels() -> None:
     scheduling.change_pools(memory.tables, 0, np.zeros(0, np.int64), 0, 0)
     scheduling.convert_input_time(memory.tables, 0)
     scheduling.extend_lease(memory.tables, 0, 0, 0, 0)
-    scheduling.set_slot_count(memory.tables, 0, 1)
+    scheduling.set_backbone_slots(memory.tables, 0, 0)
     scheduling.run_events(memory.tables, 0)
     scheduling.clear_run(memory.tables, 0)
     execution.process_inputs(memory.tables, NO_STEPS, NO_MESSAGES)

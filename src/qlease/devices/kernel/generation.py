@@ -10,6 +10,7 @@ from typing import Final
 from qlease.devices.kernel.heap import delete_obsolete_roots, merge_heaps, remove_root, schedule_event
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.loans import announce_period, charge_generation, compute_rested_ns, skip_lent_attempt
+from qlease.devices.kernel.slot_loans import compute_slot_start_ns, has_slots_for_birth
 from qlease.devices.kernel.tables import BIRTH, BORN, HERALD, NEVER_NS, ORDERED, Record, Tables
 from qlease.protocol.report_codec import PENDING_INPUT, RowKind
 from qlease.protocol.reports import POOL_SEQUENCE_COUNT, SEQUENCE_COUNT, SPARE_KEY
@@ -86,7 +87,7 @@ def finish_generation(tables: Tables, index: int, version: int) -> None:
     link.booked_requests, request = _find_request(tables, link.booked_requests, latest_ns)
     if request == 0:
         link.one_hop_requests, request = _find_request(tables, link.one_hop_requests, latest_ns)
-    if request:
+    if request and has_slots_for_birth(tables, index, tables.attempts[tables.nodes[request].owner]):
         _herald_pair(tables, index, tables.nodes[request].owner, tables.nodes[request].argument)
     if generator.credit_count:
         _start_generation(tables, index)
@@ -113,7 +114,8 @@ def _herald_pair(tables: Tables, index: int, attempt_index: int, position: int) 
     generator.request_count -= 1
     generator.credit_count -= 1
     generator.first_credit += 1
-    hop.state, hop.start_ns, hop.birth_ns, hop.pause_ns = BORN, generator.start_ns, counters.now_ns, counters.pause_ns
+    hop.state, hop.start_ns = BORN, compute_slot_start_ns(tables, index)
+    hop.birth_ns, hop.pause_ns = counters.now_ns, counters.pause_ns
     _send_herald(tables, index, counters.now_ns, attempt_index, attempt.version, position)
 
 

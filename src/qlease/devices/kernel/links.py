@@ -6,6 +6,7 @@ The root of a link's heap of requests is never obsolete. A request stays in it u
 from qlease.devices.kernel.generation import cancel_request, send_credit, send_request
 from qlease.devices.kernel.heap import create_node, delete_obsolete_roots, merge_heaps, push_task
 from qlease.devices.kernel.jit import jit
+from qlease.devices.kernel.slot_loans import change_free_slots, share_unclaimed_slots
 from qlease.devices.kernel.tables import FILL_POOL, HERALDED, NEVER_NS, PLANNED, REQUEST, WAKE_WAITERS, Record, Tables
 
 
@@ -59,21 +60,12 @@ def update_link(tables: Tables, index: int) -> None:
 @jit
 def release_slots(tables: Tables, index: int, slot_count: int, claimed_count: int, active_count: int) -> None:
     processor = tables.processors[index]
-    processor.free_count += slot_count
+    change_free_slots(tables, index, slot_count)
     processor.claimed_count -= claimed_count
     processor.active_count -= active_count
-    remove_excess_slots(processor)
+    share_unclaimed_slots(processor)
     lend_slots(tables, index)
     wake_waiters(tables, ~index)
-
-
-@jit
-def remove_excess_slots(processor: Record) -> None:
-    """Follow a lower `claim_limit` once the claims fit it. Before that, their halves could fill every slot."""
-    excess_count = processor.slot_count - processor.claim_limit - 1
-    if excess_count > 0 and processor.claimed_count <= processor.claim_limit:
-        processor.slot_count -= excess_count
-        processor.free_count -= excess_count
 
 
 @jit
@@ -92,8 +84,8 @@ def lend_slots(tables: Tables, index: int) -> None:
         link, previous = tables.links[best[2]], best
         other = tables.processors[link.first_end + link.second_end - index]
         if _has_slot_for(tables, other, best):
-            processor.free_count -= 1
-            other.free_count -= 1
+            change_free_slots(tables, link.first_end, -1)
+            change_free_slots(tables, link.second_end, -1)
             link.lent_count += 1
             send_credit(tables, best[2])
         else:

@@ -13,6 +13,7 @@ from qlease.devices.kernel.heap import (
     schedule_event,
 )
 from qlease.devices.kernel.jit import jit, jit_entry_point
+from qlease.devices.kernel.slot_loans import share_unclaimed_slots
 from qlease.devices.kernel.space import has_headroom
 from qlease.devices.kernel.tables import NEVER_NS, Records, Tables
 
@@ -118,18 +119,19 @@ def change_pools(tables: Tables, run: int, link_indices: Records, change: int, t
 
 
 @jit_entry_point
-def set_slot_count(tables: Tables, index: int, slot_count: int) -> bool:
-    """Return False for lack of space. `free_count` is negative while the processor uses more than its slots.
+def set_backbone_slots(tables: Tables, index: int, slot_count: int) -> bool:
+    """In a region: let the backbone use up to `slot_count` slots of processor `index`. Return False for lack of space.
 
-    Unfinished claims beyond a lower limit are aborted, because an older claim could wait for them in a cycle.
+    Unfinished claims beyond the remaining slots are aborted, because an older claim could wait for them in a cycle.
     """
     processor = tables.processors[index]
-    while processor.claimed_count >= slot_count and hop_claims.abort_younger_claim(tables, index, 0):
+    own_count = processor.slot_count - slot_count
+    while processor.claimed_count >= own_count and hop_claims.abort_younger_claim(tables, index, 0):
         if not has_headroom(tables):
             return False
-    processor.free_count += max(slot_count - processor.slot_count, 0)
-    processor.slot_count, processor.claim_limit = max(slot_count, processor.slot_count), max(slot_count - 1, 1)
-    links.remove_excess_slots(processor)
+    processor.claim_limit, processor.backbone_slot_count = max(own_count - 1, 1), 0
+    processor.shared_until_ns = tables.counters[0].now_ns
+    share_unclaimed_slots(processor)
     task = tables.nodes[push_task(tables, 0, kinds.RELEASE_SLOTS, index, 0)]
     task.value = task.execution = 0
     return True

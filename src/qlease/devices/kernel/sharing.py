@@ -1,19 +1,44 @@
 """The schedulers of a region and of the backbone, which share the region's links and slots."""
 
 from collections.abc import Mapping, Sequence
+from typing import Final
 
 import numpy as np
 
 from qlease.devices.kernel import scheduling
 from qlease.devices.kernel.scheduler import Schedule, Scheduler
-from qlease.devices.kernel.tables import PERIOD_ROW, Records
+from qlease.devices.kernel.slot_loans import BUCKET_COUNT
+from qlease.devices.kernel.tables import PERIOD_ROW, Records, Tables
 from qlease.model.settings import Settings
 from qlease.model.slots import build_backbone_testbed
 from qlease.model.testbed import Testbed
 
+# A bucket of `slot_loans` lasts at least about a millisecond.
+_MIN_BUCKET_SHIFT: Final = 20
+
+
+def _configure_buckets(tables: Tables) -> None:
+    """An attempt and a short hold span two buckets at most. A half is gone a link delay after its herald."""
+    counters = tables.counters[0]
+    counters.max_period_ns = tables.generators["period_ns"].max()
+    counters.short_hold_ns = 2 * tables.links["delay_ns"].max() + tables.processors["measurement_ns"].max()
+    counters.bucket_shift = max(int(counters.max_period_ns + counters.short_hold_ns).bit_length(), _MIN_BUCKET_SHIFT)
+    tables.slot_use = np.zeros((len(tables.processors), BUCKET_COUNT), np.int16)
+
 
 class RegionScheduler(Scheduler):
     """Generates only outside the backbone's periods, which it must have up to each horizon."""
+
+    def __init__(
+        self,
+        testbed: Testbed,
+        settings: Settings,
+        processor_workers: Sequence[int],
+        seed: int,
+        is_tracing: bool = False,
+    ) -> None:
+        super().__init__(testbed, settings, processor_workers, seed, is_tracing)
+        _configure_buckets(self._memory.tables)
 
     def add_periods(self, rows: Records) -> None:
         """Take `PERIOD_ROW` records, in the order in which the backbone has announced them."""
@@ -32,17 +57,32 @@ class RegionScheduler(Scheduler):
         ends_ns = self._memory.tables.lent_periods["end_ns"]
         np.minimum(ends_ns, time_ns, out=ends_ns)
 
-    def set_slot_count(self, processor: int, slot_count: int) -> None:
-        """A lower `slot_count` limits new claims at once, and the slots when the earlier claims fit them."""
+    def add_slot_use(self, processors: Records, first_bucket: int, counts: Records) -> None:
+        """Take some rows of what `BackboneScheduler.take_slot_use` has returned."""
+        counters, limit = self._counters, first_bucket + counts.shape[1]
+        self._memory.tables.slot_use[np.ix_(processors, np.arange(first_bucket, limit) % BUCKET_COUNT)] = counts
+        is_contiguous = first_bucket == counters["known_bucket_limit"]
+        known_bucket = counters["first_known_bucket"] if is_contiguous else first_bucket
+        counters["first_known_bucket"], counters["known_bucket_limit"] = max(known_bucket, limit - BUCKET_COUNT), limit
+
+    def forget_slot_use(self) -> None:
+        self._counters["known_bucket_limit"] = 0
+
+    def set_backbone_slots(self, processor: int, slot_count: int) -> None:
+        """New claims leave `slot_count` slots at once, and the backbone may use them when the earlier ones do too."""
         self._memory.provide_headroom()
-        while not scheduling.set_slot_count(self._memory.tables, processor, slot_count):
+        while not scheduling.set_backbone_slots(self._memory.tables, processor, slot_count):
             self._memory.provide_headroom()
         self._update_next_event()
 
     def are_slots_drained(self, processors: Sequence[int]) -> bool:
-        """Return whether none of `processors` uses more than its slot count at `time_ns`."""
-        records = self._memory.tables.processors[processors]
-        return bool(((records["free_count"] >= 0) & (records["slot_count"] <= records["claim_limit"] + 1)).all())
+        """Return whether the halves at `time_ns` leave the backbone its slots on each of `processors`."""
+        tables = self._memory.tables
+        credit_counts = np.append(0, tables.generators["credit_count"][tables.ports].cumsum())
+        rows = tables.processors[processors]
+        lent_counts = credit_counts[rows["first_port"] + rows["port_count"]] - credit_counts[rows["first_port"]]
+        slot_counts = rows["backbone_slot_count"]
+        return bool(((slot_counts > 0) & (rows["free_count"] + lent_counts >= slot_counts)).all())
 
     def measure_link_use(self) -> tuple[Records, Records]:
         """Return by link the mean time that its heralds so far took to generate, and whether a pair is ordered."""
@@ -62,7 +102,8 @@ class BackboneScheduler(Scheduler):
         is_tracing: bool = False,
     ) -> None:
         super().__init__(build_backbone_testbed(testbed), settings, processor_workers, seed, is_tracing)
-        self._counters.is_backbone = True
+        _configure_buckets(self._memory.tables)
+        self._counters.is_backbone, self._next_bucket = True, 0
         self._memory.tables.generators["share"] = 1
         self._moved_periods: list[Records] = []
 
@@ -71,6 +112,15 @@ class BackboneScheduler(Scheduler):
         values = self._memory.tables.generators["share"]
         values[links] = 1
         values[list(shares)] = list(shares.values())
+
+    def take_slot_use(self) -> tuple[int, Records]:
+        """Return the first of the buckets that have ended since the last call, and each processor's peaks in them."""
+        tables, limit = self._memory.tables, self.time_ns >> int(self._counters["bucket_shift"])
+        first, self._next_bucket = max(self._next_bucket, limit - BUCKET_COUNT // 2), limit
+        buckets, processors = np.arange(first, limit), tables.processors
+        used_counts = (processors["slot_count"] - processors["free_count"]).astype(np.int16)
+        is_recorded = buckets <= processors["last_bucket"][:, None]
+        return first, np.where(is_recorded, tables.slot_use.take(buckets, axis=1, mode="wrap"), used_counts[:, None])
 
     def take_schedule(self) -> Schedule:
         schedule = super().take_schedule()

@@ -70,7 +70,7 @@ COUNTERS: Final = _define_record(
     "now_ns horizon_ns pause_ns max_age_ns max_slack_ns overdue_ns time_slice_ns commit_ns protocol headroom "
     "is_tracing events tasks free_node free_node_count free_attempt free_attempt_count free_step free_step_count "
     "join_count random_index fault_count claim_count herald_count step_count local_count slot_count message_count "
-    "is_backbone period_count"
+    "bucket_shift short_hold_ns max_period_ns first_known_bucket known_bucket_limit is_backbone period_count"
 )
 
 # One operation of one part. `kind` is as in `PartGraph`. An edge leads `step` executions ahead, and `is_signal` if it
@@ -103,9 +103,10 @@ RUN: Final = _define_record(
 
 # `claimed_count` attempts of several hops have a claim, and `active_count` of those have started. `free_count` slots
 # are neither lent to a link nor full. `claimants` has the claims that `wound-wait` may abort.
+# `slot_loans` explains the fields from `backbone_slot_count` to `freed_count`.
 PROCESSOR: Final = _define_record(
     "worker slot_count free_count claim_limit claimed_count active_count booked_deadline_ns measurement_ns delay_ns "
-    "first_port port_count waiters claimants",
+    "backbone_slot_count shared_until_ns last_bucket freed_ns freed_count first_port port_count waiters claimants",
     float64="swap_probability",
 )
 # What the scheduler knows of a link. It has ordered `demand_count` pairs and lent `lent_count` slots of each end, until
@@ -203,7 +204,12 @@ _ITEM_TYPES: Final[dict[str, np.dtype[Any]]] = {
 }
 
 
-_MATRICES: Final = {"hops": (HOP, 2), "inputs": (INPUT, 2), "credits": (np.dtype(np.int64), 2)}
+_MATRICES: Final = {
+    "hops": (HOP, 2),
+    "inputs": (INPUT, 2),
+    "credits": (np.dtype(np.int64), 2),
+    "slot_use": (np.dtype(np.int16), 2),
+}
 
 
 class Tables(ArrayTable, layout={name: (dtype, 1) for name, dtype in _ITEM_TYPES.items()} | _MATRICES):
@@ -227,6 +233,7 @@ class Tables(ArrayTable, layout={name: (dtype, 1) for name, dtype in _ITEM_TYPES
     links: Records
     generators: Records
     credits: Records
+    slot_use: Records
     ports: Records
     attempts: Records
     hops: Records

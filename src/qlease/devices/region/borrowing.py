@@ -61,13 +61,19 @@ class BackboneController(Controller[BackboneScheduler]):
         real_ns, clock_ns = self._events.real_ns, self._events.real_ns - self._events.offset_ns
         own_rows = steps.get(self._worker, schedule.steps[:0]), local_rows.get(self._worker, schedule.locals[:0])
         self._send_rows(real_ns, clock_ns, *own_rows)
+        first_bucket, slot_use = self.scheduler.take_slot_use()
         for region, runs in sorted(self._region_runs.items()):
             self.backlog.add_rows(region, len(steps.get(region, ())), len(local_rows.get(region, ())))
             step_block, local_block, slot_block, period_block = (
                 pack_group(rows, region) for rows in (steps, local_rows, slots, periods)
             )
             fields = (step_block, local_block, slot_block, period_block, self.scheduler.time_ns, sorted(runs))
-            self._send_message(region, BackbonePart(real_ns, clock_ns, *fields))
+            self._send_message(
+                region,
+                BackbonePart(
+                    real_ns, clock_ns, *fields, first_bucket, slot_use[self._processor_controllers == region].tobytes()
+                ),
+            )
             if not runs:
                 del self._region_runs[region]
         self._turn_due_ns = real_ns + self._pacing.tick_ns if self._region_runs else NEVER_NS

@@ -51,6 +51,7 @@ class RegionalController(Controller[RegionScheduler]):
     def __init__(self, host: DeviceHost, worker: int, send_message: Callable[[int, ChannelMessage], None]) -> None:
         super().__init__(host, worker, send_message, RegionScheduler)
         self._backbone = host.layout.controller
+        self._processors = np.flatnonzero(np.equal(host.layout.processor_controllers, worker))
         # By run: its links in this region. By crossing run: its processors in this region.
         self._links: dict[int, set[int]] = {}
         self._crossing: dict[int, list[int]] = {}
@@ -89,6 +90,7 @@ class RegionalController(Controller[RegionScheduler]):
         if worker == self._backbone:
             self._fault_lent_runs()
             self._set_listed_runs(set())
+            self.scheduler.forget_slot_use()
             self.scheduler.clear_periods(self._announced_ns)
             self._shares = {}
 
@@ -101,6 +103,8 @@ class RegionalController(Controller[RegionScheduler]):
         schedule = Schedule(np.zeros(0, tables.HERALD_ROW), **rows)
         if len(schedule.periods):
             self.scheduler.add_periods(schedule.periods)
+        slot_use = np.frombuffer(part.slot_use, np.int16).reshape(len(self._processors), -1)
+        self.scheduler.add_slot_use(self._processors, part.first_bucket, slot_use)
         if self._host.is_tracing:
             processors = [*+self._borrower_counts, *self._return_times_ns]
             tracing.trace_slots(self._host, schedule.slots[np.isin(schedule.slots["processor"], processors)])
@@ -118,7 +122,7 @@ class RegionalController(Controller[RegionScheduler]):
             self._fault_lent_runs()
         for processor in [processor for processor, time_ns in self._return_times_ns.items() if time_ns <= real_ns]:
             del self._return_times_ns[processor]
-            self._set_slot_count(processor, testbed.processors[processor].communication_qubits)
+            self._set_backbone_slots(processor, 0)
         if real_ns >= self._shares_due_ns:
             self._update_needed_shares(real_ns - self._shares_due_ns + SHARE_INTERVAL_NS)
             self._shares_due_ns = real_ns + SHARE_INTERVAL_NS
@@ -156,7 +160,7 @@ class RegionalController(Controller[RegionScheduler]):
             for processor in processors:
                 if self._borrower_counts[processor] == 1 and self._return_times_ns.pop(processor, None) is None:
                     slot_count = self._host.testbed.processors[processor].communication_qubits
-                    self._set_slot_count(processor, slot_count - count_backbone_slots(slot_count))
+                    self._set_backbone_slots(processor, count_backbone_slots(slot_count))
         if not self._waiting[number].missing_workers and self.scheduler.are_slots_drained(processors):
             if not self._is_waiting_for_backbone():
                 self._unblocked_ns = self._events.real_ns
@@ -172,9 +176,9 @@ class RegionalController(Controller[RegionScheduler]):
             unused = (processor for processor in processors if not self._borrower_counts[processor])
             self._return_times_ns.update(dict.fromkeys(unused, self._announced_ns + self._host.testbed.lifetime_ns))
 
-    def _set_slot_count(self, processor: int, slot_count: int) -> None:
+    def _set_backbone_slots(self, processor: int, slot_count: int) -> None:
         self.scheduler.skip_idle_time(self._events.real_ns + self._pacing.pause_lead_ns)
-        self.scheduler.set_slot_count(processor, slot_count)
+        self.scheduler.set_backbone_slots(processor, slot_count)
 
     def _fault_lent_runs(self) -> None:
         for number in sorted(self._lent_runs):
