@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Submission
 from qlease.model.testbed import LinkOverride, ProgramNoise
+from qlease.scheduler.placement.load_aware import LoadAwarePolicy
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.analysis.estimate_grid import estimate_program
 from tests.devices.harness import assert_testbed_is_idle
@@ -20,6 +21,8 @@ from tests.purification.harness import (
     run_submission,
     start_cluster,
 )
+
+DETOUR = (0, 5, 4, 3, 2)
 
 
 @pytest.mark.parametrize("swapping", ["parallel", "sequential"])
@@ -78,3 +81,29 @@ def test_route_with_better_links_is_taken_only_for_the_minimum():
 def test_minimum_that_no_route_reaches_is_refused(settings, options, message):
     refusal = get_refusal(start_cluster(build_line(4), **settings), build_submission((0, 4), 1, 1, **options))
     assert type(refusal) is ProgramRefusedError and message in refusal.message
+
+
+class DetourPolicy(LoadAwarePolicy):
+    """Chooses as the default does if the short route is congested."""
+
+    def choose_routes(self, request, source, destination, operation_count):
+        return [DETOUR]
+
+
+@pytest.mark.parametrize(
+    ("options", "route"),
+    [({"min_pair_fidelity": 0.9}, DETOUR), ({"min_pair_fidelity": 0.97}, (0, 1, 2)), ({"cutoff_ms": 1}, (0, 1, 2))],
+)
+def test_detour_that_needs_many_times_the_pairs_is_not_taken(options, route):
+    ring = replace(build_line(5), links=(*pairwise(range(6)), (0, 5)))
+    cluster = start_cluster(ring, placement=f"{__name__}:DetourPolicy")
+    job = run_submission(cluster, build_submission((0, 2), 1, 3, **options))
+    assert {result.route for result in cluster.read_results(job)} == {route}
+
+
+def test_route_that_barely_reaches_the_minimum_gives_way_to_better_links():
+    links = ((0, 1), (1, 2), (0, 3), (3, 4), (2, 4))
+    overrides = tuple(LinkOverride(link, initial_fidelity=0.996) for link in links[:2])
+    cluster = start_cluster(replace(build_line(4, initial_fidelity=1), links=links, link_overrides=overrides))
+    job = run_submission(cluster, build_submission((0, 2), 1, 5, min_pair_fidelity=0.9895, purification_rounds=0))
+    assert {result.route for result in cluster.read_results(job)} == {(0, 3, 4, 2)}

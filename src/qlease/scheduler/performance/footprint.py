@@ -121,7 +121,7 @@ class FootprintBuilder:
             for resource, work_s in zip(resources, profile.work_s, strict=True):
                 works_s[resource] += share * work_s
             self._route_shares.append((resources, profile, share))
-            self._link_work_s += share * sum(profile.work_s[: len(profile.links)])
+            self._link_work_s += share * profile.link_work_s
             self._pair_times_s.append((profile.pair_s, share))
             self._correction_times_s.append((profile.correction_s, share))
             self._max_latency_s = max(self._max_latency_s, profile.pair_s + profile.correction_s)

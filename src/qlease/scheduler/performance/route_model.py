@@ -59,6 +59,10 @@ class RouteProfile(NamedTuple):
     round_count: int
 
     @property
+    def link_work_s(self) -> float:
+        return sum(self.work_s[: len(self.links)])
+
+    @property
     def is_booked(self) -> bool:
         return len(self.links) > 1 or self.round_count > 0
 
@@ -189,7 +193,7 @@ class RouteModel:
             profiles.append(profile := self._compute_profile(route, swapping, round_count))
             if profile.window_probability > 0.5:
                 break
-        return min(profiles, key=lambda item: (not item.is_usable, sum(item.work_s[: len(item.links)])))
+        return min(profiles, key=lambda item: (not item.is_usable, item.link_work_s))
 
     def _choose_step(self, route: Route, swapping: Swapping) -> int:
         return choose_generation_step(self.testbed, route) if swapping.is_sequential and len(route) > 2 else 1

@@ -12,14 +12,14 @@ import numpy as np
 
 from qlease.model.errors import InvalidInputError, ProgramRefusedError
 from qlease.model.program import Demand, Placement
-from qlease.model.swapping import check_swapping_options
+from qlease.model.swapping import Swapping, check_swapping_options
 from qlease.scheduler.performance.footprint import Footprint, FootprintBuilder
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import IntArray, Network
 from qlease.scheduler.performance.route_model import Route
 from qlease.scheduler.placement.confinement import choose_networks, describe_qubit_shortage
 from qlease.scheduler.placement.load_aware import LoadAwarePolicy
-from qlease.scheduler.placement.routing import find_static_route
+from qlease.scheduler.placement.routing import find_static_route, replace_wasteful_routes
 from qlease.scheduler.placement.shortest_path import ShortestPathPolicy
 from qlease.scheduler.policy import PlacementPolicy, PlacementRequest
 
@@ -210,8 +210,13 @@ def _choose_routes(
     network, swapping = request.network, request.swapping
     chosen = policy.choose_routes(request, source, destination, operation_count)
     routes = [_validate_route(network, route, source, destination) for route in chosen]
-    if usable := tuple(route for route in routes if network.model.get_profile(route, swapping).is_usable):
-        return usable
+    usable = tuple(route for route in routes if network.model.get_profile(route, swapping).is_usable)
+    usable = usable or (_find_usable_route(network, source, destination, swapping),)
+    has_retries = swapping.quality is not None or request.demand.options.cutoff_ms is not None
+    return replace_wasteful_routes(network, usable, swapping) if has_retries else usable
+
+
+def _find_usable_route(network: Network, source: int, destination: int, swapping: Swapping) -> Route:
     route = find_static_route(network, source, destination, swapping)
     pair = (min(source, destination), max(source, destination))
     if route is None:
@@ -222,7 +227,7 @@ def _choose_routes(
         )
     if not network.model.get_profile(route, swapping).is_usable:
         raise _UnusableRouteError(f"no usable route: {network.model.describe_defect(route, swapping)}", pair)
-    return (route,)
+    return route
 
 
 def _validate_route(network: Network, processors: Sequence[int], source: int, destination: int) -> Route:

@@ -24,6 +24,8 @@ SLOT_PRICE = 5.0
 _MIN_EXTERNAL_PRICE = 0.05
 # Neighbors may take a detour only if their link is this many times slower than a typical one, or worse than two hops.
 WEAK_LINK_FACTOR = 6.0
+# A program that retries attempts takes no route with more than this many times the link work of its best one.
+MAX_WORK_RATIO = 2.0
 # The coefficients of `compute_congestion`.
 QUADRATIC_PRICE = 2.0
 CUBIC_PRICE = 4.0
@@ -102,6 +104,25 @@ def find_static_route(network: Network, source: int, destination: int, swapping:
         if network.model.get_profile(route, swapping).is_usable:
             return route
     return shortest
+
+
+def replace_wasteful_routes(network: Network, routes: tuple[Route, ...], swapping: Swapping) -> tuple[Route, ...]:
+    """Return those of the usable `routes` whose retries and rounds cost little more than those of the best route.
+
+    Prices count hops. With a cutoff or a minimum fidelity, one more hop can take a hundred times the pairs.
+    """
+    quality, source, destination = swapping.quality, routes[0][0], routes[0][-1]
+    profiles = {route: network.model.get_profile(route, swapping) for route in routes}
+    min_round_count = quality.round_counts[0] if quality else 0
+    if all(item.attempt_count < MAX_WORK_RATIO and item.round_count == min_round_count for item in profiles.values()):
+        return routes
+    candidates = [*routes, find_static_route(network, source, destination, swapping)]
+    if quality is not None:
+        prices = _list_quality_prices(network, quality.noise, min_round_count, (source, destination))
+        candidates.append(find_route(network, source, destination, prices, min(prices)))
+    profiles = {route: network.model.get_profile(route, swapping) for route in candidates if route is not None}
+    work_s, best = min((item.link_work_s, route) for route, item in profiles.items() if item.is_usable)
+    return tuple(route for route in routes if profiles[route].link_work_s <= MAX_WORK_RATIO * work_s) or (best,)
 
 
 def _list_quality_prices(network: Network, noise: PairNoise, round_count: int, ends: tuple[int, int]) -> list[float]:
