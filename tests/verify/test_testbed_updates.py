@@ -19,6 +19,7 @@ from qlease.protocol.node import Kind
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.map_changes import SimulatedOperator, list_testbed_fields
+from tests.expected_failures import expect_failure
 from tests.verify.harness import assert_no_violation, create_cluster, submit_mirror_program, wait_for_results
 
 TIMEOUT_NS = 30 * SECOND
@@ -154,7 +155,8 @@ def test_lifetime_rises_only_without_programs_of_a_shorter_one():
     assert [history.can_run(version) for version in (1, 2, 3)] == [False, True, False]
 
 
-def test_program_that_arrives_while_the_lifetime_rises_uses_no_pair_beyond_its_own():
+def submit_while_lifetime_rises(**options):
+    """Return the cluster, its auditor, and a program that keeps the first lifetime."""
     first = replace(RING, links=RING.links[:3], success_probability=0.005)
     cluster = create_cluster(first)
     auditor, longer = SimulatedAuditor(cluster), replace_testbed(cluster.layout, replace(first, pair_lifetime_ms=1e5))
@@ -162,7 +164,24 @@ def test_program_that_arrives_while_the_lifetime_rises_uses_no_pair_beyond_its_o
     cluster.call(
         cluster.groups[0], ChangeMap("test", encode_map(replace(cluster.cluster_map, layout=longer))), NoneType
     )
-    job = submit_mirror_program(cluster, (0, 3), gate_count=10)
+    return cluster, auditor, submit_mirror_program(cluster, (0, 3), gate_count=10, **options)
+
+
+@expect_failure("a shard's timeouts follow the lifetime of its devices' version", "assert not late_pairs")
+def test_program_that_arrives_while_the_lifetime_rises_has_final_pairs_in_its_own_time():
+    cluster, auditor, job = submit_while_lifetime_rises(executions=10)
+    assert cluster.simulator.wait_until(lambda: cluster.layout.testbed_version == 2, TIMEOUT_NS)
+    cluster.simulator.run_for(SECOND // 2)
+    assert not job.is_done
+    cluster.simulator.pause_node("worker-0", 3 * SECOND)
+    violations = auditor.audit_after_recovery().omit_explained_violations().violations
+    assert {item.promise for item in violations} <= {"P5"}
+    late_pairs = [item for item in violations if "was live for" in item.message]
+    assert not late_pairs
+
+
+def test_program_that_arrives_while_the_lifetime_rises_uses_no_pair_beyond_its_own():
+    _, auditor, job = submit_while_lifetime_rises()
     report = auditor.audit_after_recovery()
     assert (job.status.state, job.status.testbed_version) == ("completed", 1)
     assert not report.violation_counts.get("P2")
