@@ -23,7 +23,7 @@ A `Health` record has the round trip to each voter, the time of a write, how lon
   no change may raise an earlier grade.
 - **The time of a write is no measure of a leader's disk.** The loop sees a completion only in its next step, so a busy leader looks like a slow disk. I saw that before building it, and kept the lag behind the commit index.
 - **A candidate's own disk matters.** One with 3 s per write was chosen because it reached a fast majority. Its vote took so long that the group stood still for 840 ms.
-- **One probe per election timeout took loss for a cut.** At 30% loss, 9 of 40 trials transferred leadership. Probes now repeat with each heartbeat, and none did.
+- **One probe per election timeout took loss for a cut.** At 30% loss, 9 of 40 trials transferred leadership. None did once probes repeated every 30 ms. For one worker with 50% loss that was too rare, so they repeat every 10 ms.
 - **An idle link shows no lack of bandwidth.** The chosen follower therefore sends, once, what the leader delivers in four election timeouts. Equally saturated links then cause no election.
 
 ## Elections under heavy loss

@@ -20,9 +20,9 @@ In seeds 5002369 and 5002872 the relays had restarted and the leader reached no 
 
 **Cost.** Two or three more frames in each turn with a herald, and 5 s of heralds in the relays' memory. The CPU time was not measured.
 
-**What stays open.** A pair is listed late or never if its worker is cut off, every copy is lost, or the worker stops between a turn's last clock reading and its write.
+**What stayed open.** [Copies before heralds](../herald-copies.md) later closed most of it. A pair was listed late or never if its worker was cut off, every copy was lost, or the worker stopped between a turn's last clock reading and its write.
 No protocol lists exactly the heralded pairs there. Take two executions that are equal until a worker's messages stop arriving, after which its link's next random attempt succeeds in
 one and fails in the other. The coordinators receive the same messages, so they list the same pairs, and one list is wrong. They can only finalize a superset, as the revocation does for every reserved ID.
 A smaller superset is possible, and was not built: draw each birth ahead and hold it until a majority has acknowledged it. That lists pairs that were never born, and puts a round trip before every birth.
 
-**Tests.** `tests/verify/test_herald_copies.py`, where the isolated worker is expected to fail; `tests/ledger/test_slow_leader.py`; `tests/devices/test_offers.py`.
+**Tests.** `tests/verify/test_herald_copies.py`; `tests/ledger/test_slow_leader.py`.

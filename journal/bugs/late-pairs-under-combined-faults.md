@@ -44,3 +44,10 @@ each cause, and expects only late or only unlisted pairs. The seeds are those of
 | 6002950 | Two leaders in turn, in `tests/verify/test_successive_leaders.py` |
 
 Each script of `test_combined_faults.py` failed in the same way with eight simulator seeds and start times.
+
+## Fixed since
+
+[Pushed copies](../herald-copies.md) fixed the three scripts in which no query reaches a holder. For the survivor, log time now names the term in which it was last taken from wall clocks, and a
+follower drops an estimate from another such term. That steps no estimate back within one origin, which was my worry above.
+
+The election after a slow disk was no matter of timers. The disk granted the pre-votes of three waiting candidates at once, who split the vote twice. It now answers only the best.

@@ -147,7 +147,7 @@ def drop_messages(cluster, names, loss_probability):
 @pytest.mark.parametrize(("loss_probability", "spare_count"), [(0.1, 0), (0.25, 1), (0.5, 1)])
 @pytest.mark.parametrize("worker", [CONTROLLER, EXECUTOR])
 def test_program_finishes_although_its_worker_loses_messages(worker, loss_probability, spare_count):
-    cluster, auditor, job = start_program(spare_count=spare_count, gate_count=300)
+    cluster, auditor, job = start_program(spare_count=spare_count, gate_count=600)
     drop_messages(cluster, [worker], loss_probability)
     assert cluster.run_until_done(20 * SECOND)
     assert list_owners(cluster, worker) not in ([], [worker])

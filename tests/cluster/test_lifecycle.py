@@ -2,7 +2,6 @@
 
 import dataclasses
 import json
-import math
 import os
 import shutil
 import signal
@@ -17,7 +16,6 @@ import pytest
 from qlease.cluster.backup.backups import create_backup, restore_backup
 from qlease.cluster.launcher import open_cluster, start_cluster
 from qlease.cluster.maintenance import restart_cluster
-from qlease.cluster.node.trace_file import list_trace_files, read_turns
 from qlease.cluster.voter_records import get_record_path
 from qlease.model.errors import ConflictError, InvalidInputError
 from qlease.model.testbed_file import write_testbed
@@ -126,23 +124,6 @@ def test_programs_survive_a_crash_a_rolling_restart_and_a_restore(tmp_path):
         restore_backup(tmp_path / "offline", tmp_path / "unused")
 
 
-def kill_workers_between_turns(cluster):
-    """A worker that dies within a turn may have traced a herald of which it has sent no copy."""
-    for name in cluster.layout.list_workers():
-        process = psutil.Process(cluster.get_processes()[name].pid)
-        (path,) = list_trace_files(cluster.directory.get_node_directory(name))
-
-        def suspend_between_turns(process=process, path=path):
-            process.suspend()
-            wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
-            if all(math.isfinite(end_ns) for _, end_ns, _ in read_turns(path)):
-                return True
-            return process.resume()
-
-        wait_until(suspend_between_turns)
-        process.kill()
-
-
 @pytest.mark.parametrize("has_worker_crash", [False, True])
 def test_cluster_that_stops_under_load_has_listed_every_herald(tmp_path, has_worker_crash):
     options = dataclasses.replace(OPTIONS, setting_overrides={"trace": True})
@@ -150,7 +131,8 @@ def test_cluster_that_stops_under_load_has_listed_every_herald(tmp_path, has_wor
         job = client.submit("qreg q[2];" + "cx q[0], q[1]; t q[1];" * 3000, partition=[0, 1])
         wait_until(lambda: job.get_status().acknowledged_remote_operation_count)
         if has_worker_crash:
-            kill_workers_between_turns(cluster)
+            for name in cluster.layout.list_workers():
+                psutil.Process(cluster.get_processes()[name].pid).kill()
     report = audit_cluster(tmp_path, process_count=1)
     assert report.violations == [] and 0 < report.counts["pairs"] < 3000
     assert report.counts["unreported_heralds"] == 0

@@ -34,8 +34,11 @@ def read_pair(page, pair_id):
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_unreported_herald_is_final_within_the_limit_and_stays_so(fault):
     cluster, auditor, job = start_program()
-    heal_partition = cluster.simulator.partition_network(["worker-0"], cluster.simulator.hosts, is_one_way=True)
+    heal_partition = cluster.simulator.partition_network(["worker-0"], cluster.groups[1], is_one_way=True)
     cluster.simulator.run_for(60 * MILLISECOND)
+    for name in cluster.layout.list_relays():
+        cluster.kill_node(name)
+        cluster.start_node(name)
     cluster.kill_node("worker-0") if fault == "kill" else cluster.simulator.pause_node("worker-0", 3 * SECOND)
     heal_partition()
     records = [decode_trace(encoded) for encoded, _, _ in cluster.traces]

@@ -59,7 +59,6 @@ def partition_for(cluster, duration_ms, sources, destinations, is_one_way=False)
     heal_partition()
 
 
-@expect_failure("a leader must ask for the copies of heralds", LATE)
 def test_pairs_are_final_in_time_if_the_replicas_can_send_only_to_each_other():
     auditor = start_program(cluster := create_cluster())
     restart_nodes(cluster, [WORKER])
@@ -67,7 +66,6 @@ def test_pairs_are_final_in_time_if_the_replicas_can_send_only_to_each_other():
     check_recovery(auditor)
 
 
-@expect_failure("a worker stops resending copies during a long outage, and then waits to be asked", LATE)
 def test_pairs_are_final_in_time_if_restarted_replicas_cannot_send_to_the_workers():
     auditor = start_program(cluster := create_cluster())
     workers = cluster.layout.list_workers()
@@ -106,9 +104,8 @@ def test_pairs_are_final_in_time_through_an_election_on_slow_links():
     check_recovery(auditor)
 
 
-@expect_failure("a unanimous election that a slow disk has failed is repeated only after a timeout", LATE)
 def test_pairs_are_final_in_time_through_elections_and_a_restart_with_one_slow_disk():
-    """The delay after the disk's recovery depends on the phase of the election's timer, so several are tried."""
+    """The disk recovers before or during the election."""
     report = AuditReport()
     for slow_duration_ms in (1000, 1300, 1600):
         auditor = start_program(cluster := create_cluster(coordinator_count=5))
@@ -166,7 +163,6 @@ def test_pairs_are_listed_if_a_partition_cuts_off_two_workers_until_they_move():
     assert not unlisted_pairs
 
 
-@expect_failure("a relay sends its copies only if a query reaches it", UNLISTED)
 def test_pairs_are_listed_if_a_worker_dies_with_two_relays_and_no_query_reaches_the_third():
     auditor = start_program(cluster := create_cluster(coordinator_count=5))
     first, second, third, *_ = list_candidates(cluster.layout, 0)

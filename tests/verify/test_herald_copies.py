@@ -1,12 +1,14 @@
 """Every traced herald is in the pair stream within P5's limit, whatever stops its worker. All times are virtual."""
 
+from random import Random
+
 import pytest
 
-from qlease.devices.herald_copier import HeraldCopier
-from qlease.devices.relay_client import RelayClient
+from qlease.devices.region.control import Controller
 from qlease.ledger.leader.herald_recovery import HeraldRecovery
 from qlease.ledger.service import LedgerService
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.herald_copies import HeraldStore, decode_batch
 from qlease.protocol.layout import get_coordinator
 from qlease.protocol.node import Kind
 from qlease.protocol.relay_choice import list_candidates
@@ -14,7 +16,6 @@ from qlease.protocol.report_codec import ROW, RowKind, decode_report
 from qlease.verify.audit.pair_checks import ISOLATION_CAUSE
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.simulator import START_UNIX_NS, NetworkFaults
-from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 from tests.verify.test_lost_heralds import (
     NETWORK_LATENCY_NS,
@@ -60,7 +61,7 @@ def assert_first_epoch_is_listed(cluster, job):
 
 
 @pytest.mark.parametrize(
-    "inject_fault", [crash_worker, restart_worker, pause_worker, crash_worker_and_leader_coordinator]
+    "inject_fault", [crash_worker, restart_worker, pause_worker, isolate_worker, crash_worker_and_leader_coordinator]
 )
 @pytest.mark.parametrize("settings", [{}, {"policy": "reserve-after-herald"}, {"feed_forward": "ledger"}])
 def test_heralds_of_a_stopped_worker_are_listed_once_within_the_limit(inject_fault, settings):
@@ -81,14 +82,15 @@ def list_relay_coordinators(cluster, count):
 
 @pytest.mark.parametrize("coordinator_count", [3, 5])
 def test_heralds_are_listed_within_the_limit_if_only_the_last_relay_is_reachable(coordinator_count):
-    cluster, auditor, job = start_program(coordinator_count=coordinator_count)
+    """That relay also has the copies of the next pairs, which are never heralded, and are listed as well."""
+    cluster, auditor, _ = start_program(coordinator_count=coordinator_count)
+    restart_relays(cluster)
     reachable_names = (WORKER, list_candidates(cluster.layout, 0)[-1])
     others = [name for name in cluster.simulator.hosts if name not in reachable_names]
     heal_partition = cluster.simulator.partition_network([WORKER], others)
     cluster.simulator.run_for(2 * SECOND)
     heal_partition()
     assert auditor.audit_after_recovery().violations == []
-    assert_first_epoch_is_listed(cluster, job)
 
 
 def test_heralds_are_listed_within_the_limit_if_a_minority_of_coordinators_fails_with_their_worker():
@@ -112,6 +114,7 @@ def test_heralds_are_listed_within_the_limit_if_the_leader_reaches_no_relay(coor
 
 def test_heralds_are_listed_within_the_limit_if_only_a_follower_is_reachable():
     cluster, auditor, job = start_program()
+    restart_relays(cluster)
     follower = next(name for name in cluster.groups[1] if name != cluster.find_leader(cluster.groups[1]))
     others = [name for name in cluster.simulator.hosts if name not in (WORKER, follower)]
     heal_partition = cluster.simulator.partition_network([WORKER], others)
@@ -124,10 +127,8 @@ def test_heralds_are_listed_within_the_limit_if_only_a_follower_is_reachable():
     assert_first_epoch_is_listed(cluster, job)
 
 
-def test_leader_that_reaches_no_worker_fetches_the_only_record_through_a_follower(monkeypatch):
-    """The record is in the controller."""
-    monkeypatch.setattr(RelayClient, "send_herald_copies", lambda *_, **__: None)
-    monkeypatch.setattr(HeraldCopier, "resend_copies", lambda *_: None)
+def test_leader_that_reaches_no_worker_gets_the_only_record_through_a_follower(monkeypatch):
+    """The relays crash, so the record is in the controller."""
     monkeypatch.setattr(LedgerService, "list_suspect_nodes", lambda _: [])
     cluster = create_cluster(build_line_testbed(4, memory_loss_probability=0), worker_count=None)
     job = submit_mirror_program(cluster, (1, 2) * 4, gate_count=200)
@@ -135,12 +136,14 @@ def test_leader_that_reaches_no_worker_fetches_the_only_record_through_a_followe
     wait_for_herald(cluster)
     sent_ns = cluster.time_ns - NETWORK_LATENCY_NS
     cluster.simulator.partition_network([cluster.find_leader(cluster.groups[1])], cluster.layout.list_workers())
+    for name in cluster.layout.list_relays():
+        cluster.crash_node(name)
     cluster.simulator.run_for(900 * MILLISECOND)
     expected_ids = {record.pair_id for record, time_ns in list_heralds(cluster) if time_ns <= sent_ns}
     assert expected_ids <= {pair.id for pair in cluster.read_pairs(job) if pair.state != "live"}
 
 
-def test_heralds_are_listed_within_the_limit_if_no_replica_reaches_the_relays_with_copies():
+def test_heralds_are_listed_within_the_limit_if_no_replica_reaches_the_first_relays():
     cluster, auditor, job = start_program()
     heal_partition = cluster.simulator.partition_network(cluster.groups[1], list_candidates(cluster.layout, 0)[:2])
     restart = crash_worker(cluster, WORKER)
@@ -154,7 +157,7 @@ def test_heralds_are_listed_within_the_limit_if_no_replica_reaches_the_relays_wi
 def test_leader_lists_the_copies_in_its_own_store_although_every_query_is_lost():
     cluster, _, job = start_program(feed_forward="ledger")
     assert cluster.find_leader(cluster.groups[1]) in list_candidates(cluster.layout, 0)[:2]
-    lost_kinds = (Kind.HERALD_QUERY, Kind.HERALD_DETOUR)
+    lost_kinds = (Kind.HERALD_QUERY, Kind.HERALD_DETOUR, Kind.HERALD_RESPONSE)
     cluster.simulator.interceptor = lambda _, __, payload: None if payload[0] in lost_kinds else payload
     crash_worker(cluster, WORKER)
     cluster.simulator.run_for(900 * MILLISECOND)
@@ -178,20 +181,71 @@ def test_heralds_of_a_restarted_worker_are_listed_after_a_long_outage(is_cancell
     assert auditor.audit_after_recovery().violations == []
 
 
-def test_turn_that_is_paused_after_a_herald_has_no_effect(monkeypatch):
+@pytest.mark.parametrize("holder_count", [0, 1, 2])
+@pytest.mark.parametrize("inject_fault", [crash_worker, pause_worker, isolate_worker])
+def test_heralds_are_listed_in_time_if_their_worker_stops_while_it_sends_the_copies(inject_fault, holder_count):
     cluster, auditor, job = start_program()
-    copier = cluster.simulator.get_node(WORKER)._host.copier
-    add_herald = copier.add_herald
+    relays, receivers = list_candidates(cluster.layout, 0), []
 
-    def pause_at_herald(*arguments):
-        monkeypatch.undo()
-        cluster.simulator.pause_node(WORKER, 1800 * MILLISECOND, after_clock_reads=1)
-        return add_herald(*arguments)
+    def deliver_first_copies(_, destination, payload):
+        if payload[0] == Kind.HERALD_COPIES:
+            receivers.append(destination)
+        return payload if payload[0] != Kind.HERALD_COPIES or destination in relays[:holder_count] else None
 
-    monkeypatch.setattr(copier, "add_herald", pause_at_herald)
+    cluster.simulator.interceptor = deliver_first_copies
+    assert cluster.simulator.wait_until(lambda: receivers, SECOND, MILLISECOND // 20)
+    end_fault, cluster.simulator.interceptor = inject_fault(cluster, WORKER), None
+    cluster.simulator.run_for(2 * SECOND)
+    end_fault()
     assert auditor.audit_after_recovery().violations == []
     assert job.status.rollback_count
+
+
+@pytest.mark.parametrize("coordinator_count", [3, 5])
+def test_no_pair_is_listed_late_by_a_minority_that_is_cut_off_with_the_worker(coordinator_count):
+    cluster, auditor, job = start_program(coordinator_count=coordinator_count)
+    names = [WORKER, *list_relay_coordinators(cluster, coordinator_count // 2)]
+    heal_partition = cluster.simulator.partition_network(names, cluster.simulator.hosts.keys() - set(names))
+    cluster.simulator.run_for(3 * SECOND)
+    heal_partition()
+    assert auditor.audit_after_recovery().violations == []
     assert_first_epoch_is_listed(cluster, job)
+
+
+def test_copy_that_arrives_after_its_cancellation_is_not_listed():
+    cluster, auditor, job = start_program()
+    simulator, end_ns = cluster.simulator, cluster.time_ns + 2 * SECOND
+
+    def hold_messages(source, destination, payload):
+        """The connections deliver what they have buffered when the partition ends, and the worker has crashed."""
+        if source == WORKER and payload[0] == Kind.HERALD_COPIES and decode_batch(payload).copies:
+            simulator.schedule(end_ns, simulator._deliver, source, destination, payload)
+        return None if source == WORKER else payload
+
+    simulator.interceptor = hold_messages
+    simulator.run_for(SECOND)
+    simulator.interceptor = None
+    restart_worker(cluster, WORKER)
+    simulator.run_until(end_ns)
+    assert auditor.audit_after_recovery().violations == []
+    assert_first_epoch_is_listed(cluster, job)
+
+
+def test_lost_copies_and_receipts_cause_no_rollback():
+    cluster, auditor, job = start_program()
+    random, kinds = Random(0), (Kind.HERALD_COPIES, Kind.HERALD_RECEIPT)
+    cluster.simulator.interceptor = lambda _, __, data: None if data[0] in kinds and random.random() < 0.1 else data
+    assert auditor.audit_after_recovery().violations == []
+    assert job.status.rollback_count == 0
+
+
+def test_audit_reports_a_use_before_the_herald_is_stored(monkeypatch):
+    cluster, auditor, _ = start_program()
+    monkeypatch.setattr(Controller, "_send_part", lambda self, *arguments: self._send_message(*arguments))
+    heal_partition = isolate_worker(cluster, WORKER)
+    cluster.simulator.run_for(SECOND)
+    heal_partition()
+    assert "no link heralded it" in auditor.audit_after_recovery().violations[0].message
 
 
 def test_leader_queries_no_relay_without_a_fault():
@@ -200,12 +254,18 @@ def test_leader_queries_no_relay_without_a_fault():
     submit_mirror_program(cluster, gate_count=600)
     assert cluster.run_until_done()
     cluster.simulator.run_for(SECOND)
-    assert Kind.HERALD_COPIES in kinds and Kind.HERALD_QUERY not in kinds
+    assert Kind.HERALD_COPIES in kinds and kinds.isdisjoint((Kind.HERALD_QUERY, Kind.HERALD_RESPONSE))
+    assert not any(cluster.simulator.get_node(name)._heralds._copies for name in cluster.layout.list_relays())
+
+
+def disable_recovery(monkeypatch):
+    monkeypatch.setattr(HeraldRecovery, "send_queries", lambda *_: None)
+    monkeypatch.setattr(HeraldStore, "advance", lambda _: None)
 
 
 @pytest.mark.parametrize(("inject_fault", "message"), [(crash_worker, "never listed"), (pause_worker, "was live for")])
 def test_audit_reports_a_pair_that_is_listed_late_or_never(monkeypatch, inject_fault, message):
-    monkeypatch.setattr(HeraldRecovery, "send_queries", lambda *_: None)
+    disable_recovery(monkeypatch)
     cluster, auditor, _ = start_program()
     inject_fault(cluster, WORKER)()
     report = auditor.audit_after_recovery()
@@ -230,17 +290,22 @@ def crash_worker_in_lossy_network(cluster):
 
 @pytest.mark.parametrize("inject_fault", [isolate_then_crash_worker, crash_worker_in_lossy_network])
 def test_fault_explains_no_pair_whose_copy_the_leader_could_have_fetched(monkeypatch, inject_fault):
-    monkeypatch.setattr(HeraldRecovery, "send_queries", lambda *_: None)
+    disable_recovery(monkeypatch)
     cluster, auditor, _ = start_program()
     inject_fault(cluster)
     report = auditor.audit_after_recovery()
     assert (report.violation_counts.keys(), report.isolated_pair_count) == ({"P5"}, 0)
 
 
+def restart_relays(cluster):
+    for name in cluster.layout.list_relays():
+        restart_worker(cluster, name)
+
+
 def test_fault_explains_no_pair_whose_worker_could_have_reached_a_relay(monkeypatch):
-    monkeypatch.setattr(HeraldCopier, "resend_copies", lambda *_: None)
-    monkeypatch.setattr(HeraldCopier, "iterate_copies", lambda _: iter(()))
+    monkeypatch.setattr(HeraldStore, "advance", lambda _: None)
     cluster, auditor, _ = start_program()
+    restart_relays(cluster)
     reachable_names = (WORKER, list_candidates(cluster.layout, 0)[-1])
     others = [name for name in cluster.simulator.hosts if name not in reachable_names]
     heal_partition = cluster.simulator.partition_network([WORKER], others)
@@ -250,8 +315,9 @@ def test_fault_explains_no_pair_whose_worker_could_have_reached_a_relay(monkeypa
     assert (report.violation_counts.keys(), report.isolated_pair_count) == ({"P5"}, 0)
 
 
-def test_pair_of_an_isolated_worker_is_dated_when_it_is_listed():
+def test_pair_whose_only_record_is_in_an_isolated_worker_is_dated_when_it_is_listed():
     cluster, auditor, job = start_program()
+    restart_relays(cluster)
     heal_partition = isolate_worker(cluster, WORKER)
     cluster.simulator.run_for(1800 * MILLISECOND)
     read_at, listed_ids = (START_UNIX_NS + cluster.time_ns) / SECOND, {pair.id for pair in cluster.read_pairs(job)}
@@ -261,7 +327,6 @@ def test_pair_of_an_isolated_worker_is_dated_when_it_is_listed():
     assert {(item.promise, item.cause) for item in report.violations} == {("P5", ISOLATION_CAUSE)}
 
 
-@expect_failure("no message about these heralds leaves the worker", "== expected_ids")
 def test_heralds_of_an_isolated_worker_are_listed_within_the_limit():
     cluster, _, job = start_program()
     isolate_worker(cluster, WORKER)
@@ -281,7 +346,7 @@ def test_leader_lists_the_heralds_of_reports_that_follow_a_lost_one():
                 return None
             rows = [row for row in ROW.iter_unpack(report.rows) if row[2] <= RowKind.LOST_HERALD]
             delivered_ids.update(f"{job.id}-0-0-{row[1] >> 16}-{row[1] & 0xFFFF}-0-{row[6]}" for row in rows)
-        return None if payload[0] in (Kind.HERALD_QUERY, Kind.HERALD_DETOUR, Kind.HERALD_COPIES) else payload
+        return payload
 
     cluster.simulator.interceptor = drop_one_report
     cluster.simulator.run_for(200 * MILLISECOND)

@@ -1,91 +1,160 @@
-"""Sends copies of a worker's heralds to relays, and repeats those that their shard is late to list."""
+"""Holds back each turn of a controller's schedule until a majority of its relays has stored the turn's heralds."""
 
+import logging
 from collections import defaultdict, deque
-from collections.abc import Iterator, Mapping
-from itertools import takewhile
+from collections.abc import Callable
+from dataclasses import dataclass, field
 from typing import Final
 
-from qlease.devices.relay_client import RelayClient
-from qlease.devices.shard_session import ShardSession
-from qlease.devices.timeline import Timeline
+from qlease.devices.host import DeviceHost
+from qlease.devices.latency import RoundTripEstimator
+from qlease.ledger.finality import compute_timeouts
+from qlease.model.ranges import add_range
 from qlease.model.time_units import MILLISECOND
-from qlease.protocol.herald_copies import HeraldCopy
+from qlease.protocol.herald_copies import (
+    FIRST_HERALD_NUMBER,
+    HeraldBatch,
+    HeraldCopy,
+    HeraldReceipt,
+    HeraldStore,
+    count_leading_heralds,
+)
 from qlease.protocol.node import Kind, encode_payload
+from qlease.protocol.quorum import count_majority
+from qlease.protocol.relay_choice import list_candidates
 
-RESEND_INTERVAL_NS: Final = 100 * MILLISECOND
+# A batch is first repeated after twice its usual round trip and this long, and then at doubling intervals.
+_MIN_RESEND_NS: Final = 3 * MILLISECOND
+# The relays learn of settled numbers from the next batch, or else after this long.
+_SETTLEMENT_DELAY_NS: Final = 100 * MILLISECOND
+
+_logger = logging.getLogger(__name__)
+
+# Receives whether the heralds before it are stored. If not, they are cancelled.
+Continuation = Callable[[bool], None]
+
+
+@dataclass(slots=True)
+class _Batch:
+    """The heralds of the turn at `computed_ns`, of which the last is born at `last_birth_ns`."""
+
+    sequence: int
+    computed_ns: int
+    last_birth_ns: int
+    copies: list[HeraldCopy]
+    resend_ns: int = 0
+    holders: set[str] = field(default_factory=set)
+    continuations: list[Continuation] = field(default_factory=list)
 
 
 class HeraldCopier:
-    """A copy that is unlisted after `sweep_ns` goes to every relay and to its shard's followers, until twice as old.
+    """A batch that has no majority by the shards' timeout is cancelled with all later ones, and every run is faulted.
 
-    `pending` has the copies of the present turn, none of which was computed or born before `oldest_ns`.
+    `store` keeps the others until they are listed, in case the relays restart. `latency` is that of a majority.
     """
 
-    def __init__(self, timeline: Timeline, relay: RelayClient, sweep_ns: int, retention_ns: int) -> None:
-        self._timeline = timeline
-        self._relay = relay
-        self._sweep_ns = sweep_ns
-        self._retention_ns = retention_ns
-        # By shard, incarnation and the number that would extend the copy.
-        self.pending: dict[tuple[int, int, int], HeraldCopy] = {}
-        self.oldest_ns = self._resend_ns = timeline.now_ns
-        # By shard, each copy with the time at which it was first sent.
-        self._sent: defaultdict[int, deque[tuple[int, HeraldCopy]]] = defaultdict(deque)
-        self._listed_counts: defaultdict[int, dict[int, int]] = defaultdict(dict)
+    def __init__(self, host: DeviceHost, worker: int) -> None:
+        self._host = host
+        self._environment, self._timeline, self._sessions = host.environment, host.timeline, host.sessions
+        self._relays = list_candidates(host.layout, worker)
+        self._timeout_ns = compute_timeouts(host.testbed, host.layout.settings).sweep_ns
+        self._batches: deque[_Batch] = deque()
+        self._incarnation = self._sequence = self._sent_ns = self.sent_frame_count = 0
+        # By shard, the numbers that are listed or cancelled, and the shards whose set the relays have not been sent.
+        self._settled_numbers: defaultdict[int, list[int]] = defaultdict(list)
+        self._changed_shards: set[int] = set()
+        self.latency = RoundTripEstimator()
+        self.store = HeraldStore(host.environment, self._list_receivers, lambda: host.events.real_ns)
 
-    def add_herald(
-        self, session: ShardSession, shard: int, origin: tuple[int, int], number: int, row: bytes, birth_us: int
-    ) -> None:
-        """`origin` is the worker and the incarnation that assigned `number`.
+    def add_batch(self, copies: list[HeraldCopy]) -> None:
+        """Send the heralds of the present turn, whose reports the sessions hold back meanwhile."""
+        self._sequence, self._incarnation = self._sequence + 1, copies[0].incarnation
+        last_birth_ns = 1000 * max(copy.last_birth_us for copy in copies)
+        self._batches.append(batch := _Batch(self._sequence, self._timeline.now_ns, last_birth_ns, copies))
+        self._send_batch(batch)
 
-        `row` may be followed by those of the next numbers. `birth_us` is then the last birth.
-        """
-        if not self.pending:
-            self.oldest_ns = self._timeline.now_ns
-        if 1000 * birth_us < self.oldest_ns:
-            self.oldest_ns = 1000 * birth_us
-        if (copy := self.pending.pop((shard, origin[1], number), None)) is None:
-            copy = session.create_herald_copy(shard, origin, number, birth_us)
-        elif birth_us > copy.last_birth_us:
-            copy.last_birth_us = birth_us
-        copy.rows += row
-        self.pending[shard, origin[1], copy.next_number] = copy
+    def call_when_stored(self, continuation: Continuation) -> None:
+        if self._batches:
+            self._batches[-1].continuations.append(continuation)
+        else:
+            continuation(True)
 
-    def encode_pending_copies(self) -> bytes:
-        """Return the payload of the present turn, and keep its copies for `resend_copies`."""
-        copies = list(self.pending.values())
-        self.pending.clear()
-        for copy in copies:
-            (sent := self._sent[copy.shard]).append((now_ns := self._timeline.now_ns, copy))
-            while now_ns - sent[0][0] > self._retention_ns:
-                sent.popleft()
-        return encode_payload(Kind.HERALD_COPIES, copies)
+    def handle_receipt(self, relay: str, receipt: HeraldReceipt) -> None:
+        index = receipt.sequence - self._batches[0].sequence if self._batches else -1
+        if receipt.incarnation == self._incarnation and 0 <= index < len(self._batches):
+            self._batches[index].holders.add(relay)
 
-    def release_copies(self, shard: int, listed_counts: dict[int, int]) -> None:
-        """Forget the oldest copies that `shard` has, according to `Grant.neighbor_herald_counts`."""
-        self._listed_counts[shard], sent = listed_counts, self._sent[shard]
-        while sent and self._is_listed(sent[0][1]):
-            sent.popleft()
+    def record_listed_count(self, shard: int, count: int) -> None:
+        """Take `Grant.listed_herald_count`."""
+        if count > count_leading_heralds(self._settled_numbers[shard]):
+            self._settle_numbers(shard, FIRST_HERALD_NUMBER, FIRST_HERALD_NUMBER + count)
 
-    def resend_copies(self, sessions: Mapping[int, ShardSession]) -> None:
-        if (now_ns := self._timeline.now_ns) < self._resend_ns:
-            return
-        for shard, sent in self._sent.items():
-            if not sent or now_ns - sent[0][0] < self._sweep_ns:
-                continue
-            recent = takewhile(lambda item: now_ns - item[0] <= 2 * self._sweep_ns, reversed(sent))
-            overdue = [copy for sent_ns, copy in recent if now_ns - sent_ns >= self._sweep_ns]
-            if copies := [copy for copy in reversed(overdue) if not self._is_listed(copy)]:
-                self._resend_ns, payload = now_ns + RESEND_INTERVAL_NS, encode_payload(Kind.HERALD_COPIES, copies)
-                self._relay.send_herald_copies(payload, to_all_relays=True)
-                sessions[shard].send_to_followers(payload)
+    def advance(self) -> int | None:
+        """Release, repeat or cancel the batches. Return the time at which that is next due."""
+        now_ns, batches = self._timeline.now_ns, self._batches
+        while batches and len(batches[0].holders) >= count_majority(len(self._relays)):
+            self._release_batch(batches.popleft())
+        if batches and now_ns - batches[0].computed_ns > self._timeout_ns:
+            self._cancel_batches()
+        for batch in batches:
+            if now_ns >= batch.resend_ns:
+                self._send_batch(batch)
+        return min((batch.resend_ns for batch in batches), default=None)
 
-    def iterate_copies(self) -> Iterator[HeraldCopy]:
-        """Yield the sent copies that may be unlisted."""
-        return (copy for sent in self._sent.values() for _, copy in sent)
+    def run_timers(self) -> None:
+        self.store.advance()
+        if self._changed_shards and self._timeline.now_ns - self._sent_ns >= _SETTLEMENT_DELAY_NS:
+            self._send_to_relays(HeraldBatch(self._incarnation, self._take_settled_numbers()), self._relays)
 
-    def get_listed_count(self, shard: int, incarnation: int) -> int:
-        return self._listed_counts[shard].get(incarnation, 0)
+    def _list_receivers(self, shard: int) -> list[str]:
+        return list(dict.fromkeys([*self._host.layout.list_ledger_replicas(shard), *self._relays]))
 
-    def _is_listed(self, copy: HeraldCopy) -> bool:
-        return copy.next_number - 1 <= self.get_listed_count(copy.shard, copy.incarnation)
+    def _send_batch(self, batch: _Batch) -> None:
+        now_ns, deadline_ns = self._timeline.now_ns, batch.computed_ns + self._timeout_ns
+        delay_ns = max(2 * self.latency.round_trip_ns + _MIN_RESEND_NS, now_ns - batch.computed_ns)
+        batch.resend_ns = min(now_ns + delay_ns, deadline_ns + 1)
+        times_ns = deadline_ns + self._host.events.offset_ns, batch.last_birth_ns + self._timeout_ns - now_ns
+        message = HeraldBatch(self._incarnation, self._take_settled_numbers(), batch.sequence, *times_ns, batch.copies)
+        self._send_to_relays(message, [relay for relay in self._relays if relay not in batch.holders])
+
+    def _release_batch(self, batch: _Batch) -> None:
+        now_ns = self._timeline.now_ns
+        self.latency.add_sample(now_ns - batch.computed_ns)
+        self._host.pacing.record_stall(now_ns - batch.computed_ns - self.latency.round_trip_ns)
+        self.store.add_copies(batch.copies, batch.last_birth_ns + self._timeout_ns - now_ns)
+        for copy in batch.copies:
+            self._sessions[copy.shard].release_heralds(copy.next_number)
+        for continuation in batch.continuations:
+            continuation(True)
+
+    def _cancel_batches(self) -> None:
+        """No processor has seen these pairs. A relay that has stored one must not have it listed late."""
+        _logger.warning("%s cancels its next pairs, because no majority of its relays answers", self._environment.name)
+        batches, shards = list(self._batches), set[int]()
+        self._batches.clear()
+        for batch in batches:
+            for copy in batch.copies:
+                self._settle_numbers(copy.shard, copy.first_number, copy.next_number)
+                shards.add(copy.shard)
+            for continuation in batch.continuations:
+                continuation(False)
+        self._send_to_relays(HeraldBatch(self._incarnation, self._take_settled_numbers()), self._relays)
+        for run in list(self._host.runs.values()):
+            self._host.fault_run(run)
+        for shard in sorted(shards):
+            self._sessions[shard].cancel_heralds()
+
+    def _settle_numbers(self, shard: int, start: int, stop: int) -> None:
+        add_range(self._settled_numbers[shard], start, stop)
+        self._changed_shards.add(shard)
+        self.store.remove_copies(shard, self._incarnation, self._settled_numbers[shard])
+
+    def _take_settled_numbers(self) -> dict[int, list[int]]:
+        shards, self._changed_shards = self._changed_shards, set()
+        return {shard: self._settled_numbers[shard] for shard in sorted(shards)}
+
+    def _send_to_relays(self, batch: HeraldBatch, relays: list[str]) -> None:
+        self._sent_ns, payload = self._timeline.now_ns, encode_payload(Kind.HERALD_COPIES, batch)
+        self.sent_frame_count += len(relays)
+        for relay in relays:
+            self._environment.send(relay, payload)

@@ -1,23 +1,20 @@
 """What a worker provides to its controller and its executor."""
 
 from collections.abc import Callable
-from random import Random
 
 import msgspec
 
 from qlease.devices.clock import NetworkClock
-from qlease.devices.herald_copier import HeraldCopier
 from qlease.devices.pacing import Pacing
 from qlease.devices.relay_client import RelayClient
 from qlease.devices.shard_session import ShardSession
 from qlease.devices.timeline import Timeline
 from qlease.devices.trace import AnyTrace, PairTrace
-from qlease.ledger.finality import compute_timeouts
 from qlease.model.frame import choose_tracking_part
 from qlease.model.testbed import Testbed
-from qlease.protocol.herald_copies import compute_retention_ns
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
+from qlease.protocol.node import Environment
 from qlease.protocol.reports import Lease, RunPlan, format_pair_id
 
 
@@ -54,17 +51,14 @@ class Run:
 
 
 class DeviceHost:
-    """Clocks, leases, relay access and measurements. `fault_run` stops a run here and asks for its rollback.
-
-    `trace_count` records have followed the first herald of the present turn.
-    """
+    """Clocks, leases, relay access and measurements. `fault_run` stops a run here and asks for its rollback."""
 
     def __init__(
         self,
+        environment: Environment,
         layout: Layout,
         testbed: Testbed,
         clocks: tuple[Timeline, NetworkClock],
-        random: Random,
         relay: RelayClient,
         trace: Callable[[bytes], None] | None,
         fault_run: Callable[[Run], None],
@@ -73,7 +67,8 @@ class DeviceHost:
         self.testbed = testbed
         self.timeline, self.events = clocks
         self.pacing = Pacing(testbed, layout.settings)
-        self.random = random
+        self.environment = environment
+        self.random = environment.random
         self.relay = relay
         self.is_tracing = trace is not None
         self._trace = trace
@@ -81,9 +76,6 @@ class DeviceHost:
         self.runs: dict[int, Run] = {}
         self.sessions: dict[int, ShardSession] = {}
         self.deferred: dict[int, list[Callable[[], None]]] = {}
-        sweep_ns = compute_timeouts(testbed, layout.settings).sweep_ns
-        self.copier = HeraldCopier(self.timeline, relay, sweep_ns, compute_retention_ns(layout.testbed))
-        self.trace_count = 0
         self.on_time_count = self.late_count = self.added_latency_sum_ns = 0
         self.added_latency_counts = [0] * len(LATENCY_BUCKETS_MS)
 
@@ -106,5 +98,4 @@ class DeviceHost:
         if self._trace is not None:
             if isinstance(record, PairTrace):
                 record.computed_ns = self.timeline.now_ns
-            self.trace_count += 1
             self._trace(msgspec.msgpack.encode(record))

@@ -46,6 +46,14 @@ class OpenReport(Report):
         ranges, stop = self.herald_ranges, number + len(row) // ROW.size
         ranges.append((ranges.pop()[0] if ranges and ranges[-1][1] == number else number, stop))
 
+    def remove_heralds(self, first_number: int) -> None:
+        """Declare the heralds from `first_number` on unused. Their numbers are consecutive."""
+        if self.herald_ranges and self.herald_ranges[0][1] > first_number:
+            ((start, stop),), first_number = self.herald_ranges, max(first_number, self.herald_ranges[0][0])
+            self.unused_herald_numbers += range(first_number, stop)
+            self.herald_rows = self.herald_rows[: ROW.size * (first_number - start)]
+            self.herald_ranges = [(start, first_number)] if first_number > start else []
+
     def find_first_birth_us(self) -> int:
         return int(np.frombuffer(self.herald_rows, ROW_TYPE)["time_us"].min()) if self.herald_rows else 1 << 63
 

@@ -1,5 +1,6 @@
 """The coordinator path for corrections. It has no disk and no leader, and otherwise only keeps copies of heralds."""
 
+from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.forwarding import Forwarder
 from qlease.protocol.herald_copies import HeraldStore
 from qlease.protocol.layout import Layout
@@ -8,8 +9,12 @@ from qlease.protocol.node import Environment, Kind
 
 class Relay:
     def __init__(self, environment: Environment, layout: Layout) -> None:
+        self._layout = layout
         self._forwarder = Forwarder(environment)
-        self._heralds = HeraldStore(environment, layout.testbed)
+        self._heralds = HeraldStore(environment, self._list_replicas, self._forwarder.read_network_time)
+
+    def apply_map(self, cluster_map: ClusterMap) -> None:
+        self._layout = cluster_map.layout
 
     def handle_message(self, sender: str, payload: bytes) -> None:
         if payload[0] == Kind.RELAY_INPUT:
@@ -18,4 +23,8 @@ class Relay:
             self._heralds.handle_message(sender, payload)
 
     def advance(self) -> int:
-        return self._forwarder.send_due_batches()
+        due_ns = self._forwarder.send_due_batches()
+        return min(due_ns, self._heralds.advance() or due_ns)
+
+    def _list_replicas(self, shard: int) -> list[str]:
+        return self._layout.list_ledger_replicas(shard)

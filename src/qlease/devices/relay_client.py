@@ -12,9 +12,9 @@ from qlease.devices.relay_paths import PathMonitor
 from qlease.devices.timeline import Timeline
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.forwarding import RelayInput
-from qlease.protocol.herald_copies import count_herald_relays
 from qlease.protocol.layout import Layout
 from qlease.protocol.node import Environment, Kind, encode_payload
+from qlease.protocol.quorum import count_majority
 from qlease.protocol.relay_choice import list_candidates, list_neighbors
 
 PING_INTERVAL_NS = 100 * MILLISECOND
@@ -59,7 +59,6 @@ class RelayClient:
         self._relays = list_candidates(layout, self._worker)
         self._copy_count = layout.settings.relay_copy_count if layout.settings.feed_forward == "relay" else 1
         self._selected = self._relays[: self._copy_count]
-        self._herald_relays = self._relays[: count_herald_relays(len(self._relays))]
         self._neighbors = list_neighbors(layout, self._worker)
         self._paths = PathMonitor(self._worker, timeline.now_ns)
         self._ping_timeout_ns = round(PING_TIMEOUT_NS * max(layout.testbed.time_scale, 1))
@@ -79,11 +78,6 @@ class RelayClient:
         self._paths.record_use(rows, self._timeline.now_ns)
         batches = {worker: self._build_batch(worker, self._sequence, content) for worker, content in rows.items()}
         self._send_to_peers(batches, self._paths.detoured_peers, hold_ns)
-
-    def send_herald_copies(self, payload: bytes, to_all_relays: bool = False) -> None:
-        for relay in self._relays if to_all_relays else self._herald_relays:
-            self.sent_frame_count += 1
-            self._environment.send(relay, payload)
 
     def handle_output(self, relay: str, payload: bytes, receive_rows: Callable[[bytes], None]) -> None:
         output, now_ns = _decoder.decode(payload[1:]), self._timeline.now_ns
@@ -108,18 +102,17 @@ class RelayClient:
         self._paths.record_use(workers := {self._worker, *workers}, self._timeline.now_ns)
         self._send_empty_batches(self._selected, workers)
 
-    def is_cut_off(self, since_ns: int) -> bool:
-        """Return whether every relay has left a ping from before `since_ns` unanswered."""
-        unanswered = self._unanswered_since_ns
-        return 0 < len(unanswered) == len(self._relays) and max(unanswered.values()) < since_ns
+    def is_cut_off(self, since_ns: int, needs_majority: bool) -> bool:
+        """Return whether every relay, or half of them, has left a ping from before `since_ns` unanswered."""
+        live_count = len(self._relays) - sum(time_ns < since_ns for time_ns in self._unanswered_since_ns.values())
+        return live_count < (count_majority(len(self._relays)) if needs_majority else 1)
 
     def run_timers(self, is_idle: bool) -> None:
         now_ns, unanswered = self._timeline.now_ns, self._unanswered_since_ns
         overdue = {relay for relay, since_ns in unanswered.items() if now_ns - since_ns > self._ping_timeout_ns}
         # If no relay answers, this worker may be the one that stalled.
         if len(overdue) < len(self._relays):
-            relays = sorted(self._relays, key=overdue.__contains__)
-            self._selected, self._herald_relays = relays[: self._copy_count], relays[: len(self._herald_relays)]
+            self._selected = sorted(self._relays, key=overdue.__contains__)[: self._copy_count]
         # A path that is merely long loses nothing.
         limit_ns = now_ns - self._ping_timeout_ns - self.latency.round_trip_ns
         self.losses.record_overdue_relays({relay for relay in overdue if unanswered[relay] < limit_ns}, now_ns)

@@ -33,6 +33,7 @@ class _SealedReport(NamedTuple):
     report: OpenReport
     max_lag_us: int
     first_birth_us: int
+    latest_ns: int
 
 
 class ShardSession:
@@ -85,14 +86,21 @@ class ShardSession:
         self._granted_ns = self._resend_ns = self._complete_ns = timeline.now_ns
         self._heartbeat_ns = self._reported_ns = timeline.now_ns - HEARTBEAT_INTERVAL_NS
         self.next_sequence = 1
-        self.next_herald_number = FIRST_HERALD_NUMBER
+        # The next number, and the first ones that the relays have not stored and that the shard has not listed.
+        self._next_herald_number = self._unstored_herald_number = self._unlisted_herald_number = FIRST_HERALD_NUMBER
         self._sealed: deque[_SealedReport] = deque()
+        # This many of them have waited for their time, and wait for the relays.
+        self._due_report_count = 0
         self._unacknowledged: deque[tuple[int, bytes]] = deque()
 
     @property
     def is_idle(self) -> bool:
         is_reporting = self._seen.sequence + 1 < self.next_sequence or self.report != self._empty_report
         return not (self._is_granted or self.leased_runs or is_reporting)
+
+    @property
+    def are_heralds_listed(self) -> bool:
+        return self._unlisted_herald_number >= self._next_herald_number
 
     @property
     def log_offset_ns(self) -> int:
@@ -136,6 +144,7 @@ class ShardSession:
             if grant.max_offset_ns is not None and self._min_offset_ns > grant.max_offset_ns:
                 self._min_offset_ns = grant.time_ns - now_ns
             self._max_offset_ns = grant.max_offset_ns
+            self._unlisted_herald_number = FIRST_HERALD_NUMBER + grant.listed_herald_count
             while self._unacknowledged and self._unacknowledged[0][0] <= grant.acknowledged_sequence:
                 self._unacknowledged.popleft()
                 self._resend_ns = now_ns + self._resend_timeout_ns
@@ -176,24 +185,30 @@ class ShardSession:
             self._report_delay_ns = self._grant_delay_ns
             for part in report.split_into_parts():
                 self._report_arrival_ns += 1
-                self._sealed.append(_SealedReport(part, self._number_report(part), part.find_first_birth_us()))
-                self._timeline.schedule(self._report_arrival_ns, self._send_sealed_report, self.latest_ns)
+                self._sealed.append(
+                    _SealedReport(part, self._number_report(part), part.find_first_birth_us(), self.latest_ns)
+                )
+                self._timeline.schedule(self._report_arrival_ns, self._send_due_reports, 1)
 
-    def broadcast_reports(self) -> None:
-        """Send the unacknowledged reports to every replica, because any may lead by now."""
-        for _, payload in self._unacknowledged:
-            for replica in self._replicas:
-                self._send(replica, payload)
+    def add_heralds(self, shard: int, rows: bytes, last_birth_us: int) -> HeraldCopy:
+        """Number and append `rows`, and return their copy. Their report waits for `release_heralds`."""
+        header = (*self.identity, shard, self._seen, self.log_offset_ns // 1000, self._compute_max_lag_us())
+        copy = HeraldCopy(*header, last_birth_us, self._next_herald_number, rows)
+        self.report.add_herald(copy.first_number, rows)
+        self._next_herald_number = copy.next_number
+        return copy
 
-    def send_to_followers(self, payload: bytes) -> None:
-        for replica in self._replicas:
-            if replica != self._leader:
-                self._send(replica, payload)
+    def release_heralds(self, next_number: int) -> None:
+        """Note that the relays have stored the heralds below `next_number`."""
+        self._unstored_herald_number = next_number
+        self._send_due_reports(0)
 
-    def create_herald_copy(self, shard: int, origin: tuple[int, int], number: int, birth_us: int) -> HeraldCopy:
-        """Return an empty copy that begins with herald `number` of `origin`, which is born at `birth_us`."""
-        header = (*origin, shard, self._seen, self.log_offset_ns // 1000)
-        return HeraldCopy(*header, self._compute_max_lag_us(), birth_us, number, b"")
+    def cancel_heralds(self) -> None:
+        """Take the heralds that are not released out of the reports."""
+        self.seal_report()
+        for sealed in self._sealed:
+            sealed.report.remove_heralds(self._unstored_herald_number)
+        self.release_heralds(self._next_herald_number)
 
     def run_timers(self) -> None:
         """Restart the timer if the session has become active without a grant. The worker calls this periodically."""
@@ -251,12 +266,20 @@ class ShardSession:
         max_lag_ns = 0 if self._max_offset_ns is None else max(self._max_offset_ns - self.log_offset_ns, 0)
         return max_lag_ns // 1000
 
-    def _send_sealed_report(self, latest_ns: int) -> None:
+    def _send_due_reports(self, added_count: int) -> None:
+        self._due_report_count += added_count
+        while self._due_report_count and all(
+            stop <= self._unstored_herald_number for _, stop in self._sealed[0].report.herald_ranges
+        ):
+            self._due_report_count -= 1
+            self._send_sealed_report()
+
+    def _send_sealed_report(self) -> None:
         """Send the oldest sealed report, which is complete up to the first herald that has been computed since.
 
         Otherwise the shard would take the time for which the report has waited for a lag of this worker.
         """
-        report, max_lag_us, _ = self._sealed.popleft()
+        report, max_lag_us, _, latest_ns = self._sealed.popleft()
         if report.complete_us is not None:
             later_births_us = [sealed.first_birth_us for sealed in self._sealed]
             complete_us = min(latest_ns // 1000, self.report.find_first_birth_us(), *later_births_us)

@@ -85,7 +85,15 @@ class LocalTrace(msgspec.Struct, array_like=True, tag=True):
     known_ns: int
 
 
+class PredictionTrace(msgspec.Struct, array_like=True, tag=True):
+    """A controller sent these heralds to its relays. A `HeraldTrace` follows for each once a majority has stored it."""
+
+    program_id: str
+    pair_ids: list[str]
+
+
 PairTrace = HeraldTrace | MeasurementTrace | CorrectionTrace
-ProgramTrace = PairTrace | LocalTrace
+RunTrace = LocalTrace | PredictionTrace
+ProgramTrace = PairTrace | RunTrace
 ProcessorTrace = SlotTrace | DecisionTrace
 AnyTrace = ProgramTrace | ProcessorTrace

@@ -11,6 +11,7 @@ import msgspec
 
 from qlease.devices.channel import Channel
 from qlease.devices.clock import NetworkClock
+from qlease.devices.herald_copier import HeraldCopier
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel.compilation import compile_kernels
 from qlease.devices.kernel.scheduler import Scheduler
@@ -26,7 +27,7 @@ from qlease.devices.timeline import Timeline
 from qlease.ledger.finality import compute_timeouts
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND, SECOND
-from qlease.protocol.herald_copies import HeraldStore
+from qlease.protocol.herald_copies import decode_receipt
 from qlease.protocol.layout import Layout, get_node_index, get_worker_name
 from qlease.protocol.ledger_api import GetWorkerStatus, WorkerStatus
 from qlease.protocol.node import Environment, Kind
@@ -55,7 +56,6 @@ class Worker:
     """Keeps nothing on disk. After a restart it has a new incarnation, and the shards roll back its programs.
 
     `set_coalescing` is told the longest sleep that arriving messages should not interrupt.
-    `discard_traces` removes the given number of the latest records of `trace`, all of the present turn.
     """
 
     def __init__(
@@ -64,10 +64,8 @@ class Worker:
         layout: Layout,
         trace: Callable[[bytes], None] | None = None,
         set_coalescing: Callable[[int], None] | None = None,
-        discard_traces: Callable[[int], None] | None = None,
     ) -> None:
         compile_kernels()
-        self._discard_traces = discard_traces
         self._environment = environment
         self._layout = layout
         self._trace = trace
@@ -83,16 +81,13 @@ class Worker:
         environment, layout, trace = self._environment, self._layout, self._trace
         self._incarnation = environment.random.getrandbits(62) + 1
         testbed = Testbed(layout.testbed)
-        timeouts = compute_timeouts(testbed, layout.settings)
-        self._max_turn_ns, self._max_deferral_ns = timeouts.sweep_ns, timeouts.lease_ns
+        self._max_deferral_ns = compute_timeouts(testbed, layout.settings).lease_ns
         # By run with deferred messages, since when it has lacked a lease.
         self._deferral_times_ns: dict[int, int] = {}
         self._timeline = timeline = Timeline(environment.read_clock)
         self._clock = clock = NetworkClock(timeline)
         self._relay = relay = RelayClient(environment, timeline, clock, layout, (self._index, self._incarnation))
-        self._host = host = DeviceHost(
-            layout, testbed, (timeline, clock), environment.random, relay, trace, self._fault_run
-        )
+        self._host = host = DeviceHost(environment, layout, testbed, (timeline, clock), relay, trace, self._fault_run)
         processors = [index for index, worker in enumerate(layout.processor_workers) if worker == self._index]
         self._processor = StepProcessor(host, self._index) if processors else None
         self._controller = self._build_controller()
@@ -121,10 +116,10 @@ class Worker:
             self._relay.handle_output(sender, payload, self._add_relayed_rows)
         elif kind == Kind.GRANT:
             self._handle_grant(sender, _grant_decoder.decode(payload[1:]))
-        elif kind == Kind.HERALD_QUERY:
-            store = HeraldStore(self._environment, self._layout.testbed)
-            store.add_copies(list(self._host.copier.iterate_copies()))
-            store.handle_message(sender, payload)
+        elif kind == Kind.HERALD_RECEIPT and self._controller:
+            self._controller.copier.handle_receipt(sender, decode_receipt(payload))
+        elif kind == Kind.HERALD_QUERY and self._controller:
+            self._controller.copier.store.handle_message(sender, payload)
         elif kind == Kind.REQUEST:
             decode_request(self._environment, sender, payload, _request_decoder)[1].send(self.get_status())
 
@@ -134,11 +129,10 @@ class Worker:
         start_ns = timeline.now_ns if self._turn_start_ns is None else self._turn_start_ns
         timeline.run_due_timers(MAX_TURN_NS)
         self._clock.read_clock()
+        resend_ns = None
         if self._controller:
             self._controller.advance()
-        if self._host.copier.pending and not self._send_herald_copies():
-            self._abort_turn()
-            return self._timeline.now_ns
+            resend_ns = self._controller.copier.advance()
         for channel in self._channels.values():
             if channel.outbox:
                 channel.flush()
@@ -155,19 +149,20 @@ class Worker:
         due_ns = min([NEVER_NS, *devices_ns]) - self._clock.offset_ns
         if due_ns > timeline.now_ns:
             due_ns = max(due_ns, start_ns + self._host.pacing.min_tick_ns)
-        return min(due_ns, timeline.get_next_due_ns())
+        return min(due_ns, resend_ns or due_ns, timeline.get_next_due_ns())
 
     def get_status(self) -> WorkerStatus:
         host, channels = self._host, self._channels
         scheduler = self._controller and self._controller.scheduler
         heard_limit_ns = self._compute_heard_limit_ns()
-        senders: tuple[RelayClient | Channel | ShardSession, ...] = (
+        senders: tuple[RelayClient | HeraldCopier | Channel | ShardSession, ...] = (
+            *([self._controller.copier] if self._controller else ()),
             self._relay,
             *channels.values(),
             *host.sessions.values(),
         )
         unreachable_workers = [peer for peer, channel in channels.items() if channel.heard_ns < heard_limit_ns]
-        if self._relay.is_cut_off(heard_limit_ns):
+        if self._relay.is_cut_off(heard_limit_ns, needs_majority=self._controller is not None):
             unreachable_workers.append(self._index)
         return WorkerStatus(
             incarnation=self._incarnation,
@@ -194,15 +189,10 @@ class Worker:
         for run in self._shutdown_runs:
             self._fault_run(run)
 
-    def resend_reports(self) -> None:
-        for session in self._host.sessions.values():
-            session.broadcast_reports()
-
     def is_drained(self) -> bool:
         """Return whether the shards have listed every herald, and revoked the runs that `begin_shutdown` stopped."""
         return all(run.number not in run.session.leased_runs for run in self._shutdown_runs or ()) and all(
-            self._host.copier.get_listed_count(shard, self._incarnation) >= session.next_herald_number - 1
-            for shard, session in self._host.sessions.items()
+            session.are_heralds_listed for session in self._host.sessions.values()
         )
 
     def _build_controller(self) -> Controller[Scheduler] | None:
@@ -254,20 +244,6 @@ class Worker:
         """Return the time since which a reachable peer has been heard."""
         return self._timeline.now_ns - self._host.testbed.scale_host_duration(UNREACHABLE_TIMEOUT_NS)
 
-    def _send_herald_copies(self) -> bool:
-        """Send the turn's heralds to the relays, ahead of their effects. Return False if they are too old to list."""
-        payload = self._host.copier.encode_pending_copies()
-        if is_in_time := self._environment.read_clock() - self._host.copier.oldest_ns <= self._max_turn_ns:
-            self._relay.send_herald_copies(payload)
-        return is_in_time
-
-    def _abort_turn(self) -> None:
-        """Continue as if the process had crashed before the turn's first herald, of which nothing has left it."""
-        logger.warning("%s starts again, because it was paused before it sent a herald", self._environment.name)
-        if self._discard_traces is not None:
-            self._discard_traces(self._host.trace_count)
-        self._start_incarnation()
-
     def _handle_grant(self, sender: str, grant: Grant) -> None:
         shard, timeline = get_node_index(sender), self._timeline
         session = self._host.sessions.get(shard)
@@ -289,7 +265,8 @@ class Worker:
                 self.get_status,
             )
         if session.accept_grant(sender, grant):
-            self._host.copier.release_copies(shard, grant.neighbor_herald_counts)
+            if self._controller:
+                self._controller.copier.record_listed_count(shard, grant.listed_herald_count)
             # The controller computes a lead before the clock, so the grant takes effect at its declared arrival.
             session.grant_due_ns = max(session.grant_due_ns, session.grant_arrival_ns - self._host.pacing.lead_ns)
             timeline.schedule(session.grant_due_ns, self._apply_grant, (session, grant, session.grant_arrival_ns))
@@ -358,9 +335,9 @@ class Worker:
             self._processor.check_timeouts()
         if self._controller:
             self._controller.run_timers()
+            self._controller.copier.run_timers()
         for channel in self._channels.values():
             channel.run_timers()
-        self._host.copier.resend_copies(self._host.sessions)
         sessions = [session for session in self._host.sessions.values() if not session.is_idle]
         for session in sessions:
             session.run_timers()
@@ -399,14 +376,20 @@ class Worker:
         channels = [channel for channel in reachable if not channel.joins_controllers]
         relays_ns = [channel.peer_relay_round_trip_ns for channel in channels]
         relays_ns.append(self._relay.latency.round_trip_ns if self._processor else 0)
-        path_ns = compute_path_ns(max((item.latency.round_trip_ns for item in channels), default=0), max(relays_ns))
+        storage_ns = (
+            (self._controller.copier.latency.round_trip_ns or self._relay.latency.round_trip_ns)
+            if self._controller
+            else 0
+        )
+        channel_ns = max((item.latency.round_trip_ns for item in channels), default=0)
+        path_ns = compute_path_ns(channel_ns, max(relays_ns), storage_ns)
         herald_count, pause_ns = self._controller.take_load() if self._controller else (0, 0)
         pacing.update_durations(path_ns, herald_count, max(now_ns - self._paced_ns, 1))
         if isinstance(self._controller, BackboneController):
             leads_ns = (
                 item.peer_lookahead_ns + item.latency.round_trip_ns for item in reachable if item.joins_controllers
             )
-            pacing.precede_regions(max(leads_ns, default=0))
+            pacing.precede_regions(max(leads_ns, default=0) + storage_ns)
         self._lag_ns += (min(pause_ns, MAX_LAG_SAMPLE_NS) - self._lag_ns) // 8
         self._paced_ns = now_ns
 

@@ -38,7 +38,7 @@ from qlease.protocol import ledger_api as api
 from qlease.protocol.blobs import MAX_BATCH_COST, PackedBlob
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.forwarding import Forwarder
-from qlease.protocol.herald_copies import HeraldStore
+from qlease.protocol.herald_copies import HeraldStore, decode_response
 from qlease.protocol.layout import Layout, get_node_index, get_role, get_worker_name
 from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutGuard, extract_shard_map, fix_layout
 from qlease.protocol.node import Environment, Kind
@@ -124,7 +124,7 @@ class LedgerService(ReplicatedService):
         # The driver sets this. For the given time before a deadline, it then lets no message wake the process.
         self.set_coalescing: Callable[[int], None] | None = None
         self._forwarder = Forwarder(environment)
-        self._heralds = HeraldStore(environment, layout.testbed)
+        self._heralds = HeraldStore(environment, self._list_replicas, self._forwarder.read_network_time)
         self.replica.applier.restores_off_loop = True
         self.replica.delta_state_machine = self.state
         storage.records.write_interval_ns = RECORD_WRITE_INTERVAL_NS
@@ -155,6 +155,9 @@ class LedgerService(ReplicatedService):
         self.replica.election_timeout_ns, self.replica.max_load_grace_ns = timeouts.election_ns, timeouts.max_grace_ns
         if self._leases is not None:
             self._propose_map()
+
+    def _list_replicas(self, shard: int) -> list[str]:
+        return self._map.layout.list_ledger_replicas(shard)
 
     def _choose_members(self, cluster_map: ClusterMap) -> tuple[list[str], str]:
         shard = get_node_index(self.environment.name)
@@ -215,7 +218,7 @@ class LedgerService(ReplicatedService):
 
     def advance(self) -> int:
         """A wake-up costs more than the messages that it brings, so a busy leader reads them at intervals."""
-        due_ns = self._advance_if_due()
+        due_ns = min(self._advance_if_due(), self._heralds.advance() or NEVER)
         if self.set_coalescing is None:
             return due_ns
         duration_ns = 0 if self._leases is None else self._leases.batcher.pacing.hold_ns // COALESCING_DIVISOR
@@ -243,10 +246,20 @@ class LedgerService(ReplicatedService):
             self.archive.verifier.handle_message(sender, payload)
         elif self._leases is not None and payload[0] == Kind.HEARTBEAT:
             self._leases.handle_heartbeat(get_node_index(sender), payload)
-        elif self._leases is not None and payload[0] == Kind.HERALD_RESPONSE:
-            self._leases.recovery.handle_response(payload)
+        elif payload[0] == Kind.HERALD_RESPONSE:
+            self._handle_herald_response(sender, payload)
         else:
             self._heralds.handle_message(sender, payload)
+
+    def _handle_herald_response(self, sender: str, payload: bytes) -> None:
+        """A follower passes on the copies that their holder has sent it. It may also be a relay of another shard."""
+        response, leader = decode_response(payload), self.replica.leader
+        if response.copies[0].shard != self.state.shard:
+            self._heralds.add_copies(response.copies, 0)
+        elif self._leases is not None:
+            self._leases.recovery.handle_response(response)
+        elif sender == response.holder and leader in self.replica.peers:
+            self.environment.send(leader, payload)
 
     def advance_leader(self) -> int:
         assert self._leases is not None and self.archive_leader is not None
@@ -337,7 +350,7 @@ class LedgerService(ReplicatedService):
                 reply.send(queries.get_demand(program_id, self.replica.read_log_time()))
             case api.FetchHeralds():
                 assert self._leases is not None
-                has_queried = self._leases.recovery.query_holders(self.replica.read_log_time() // 1000, 0, set())
+                has_queried = self._leases.recovery.query_holders(self.replica.read_log_time() // 1000, 0)
                 if has_queried:
                     self._after_barrier(reply, lambda: reply.send(True))
                 else:

@@ -38,6 +38,9 @@ class Forwarder:
         self._due_times_ns: dict[int, int] = {}
         self._due_workers: list[tuple[int, int]] = []
 
+    def read_network_time(self) -> int:
+        return self._environment.read_clock() + self._network_offset_ns
+
     def accept_payload(self, payload: bytes) -> None:
         now_ns, frame = self._environment.read_clock(), _decoder.decode(payload[1:])
         self._network_offset_ns = max(self._network_offset_ns, frame.network_time_ns - now_ns)

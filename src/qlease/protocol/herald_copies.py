@@ -1,28 +1,29 @@
-"""Copies of a worker's recent heralds on its relays, from which a shard lists those that the worker fails to report.
+"""Copies of a controller's heralds on its relays, from which a shard lists those that the controller fails to report.
+
+A controller computes each birth ahead of the clock. The pair is heralded only once a majority of the relays has stored
+its copy, so no fault of the controller or of a minority of the coordinators hides it. See journal/herald-copies.md.
 
 A worker's incarnation numbers its heralds for each shard, from `FIRST_HERALD_NUMBER`. The shard lists each number once,
 whichever way it arrives. Sets of numbers are stored as `ranges` describes.
 """
 
-from collections import OrderedDict, defaultdict, deque
-from collections.abc import Iterable
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
 from typing import Final
 
 import msgspec
 
 from qlease.model.ranges import add_range, list_missing_ranges
-from qlease.model.testbed import TestbedSpec
-from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.model.time_units import MILLISECOND
 from qlease.protocol.node import Environment, Kind, encode_payload
-from qlease.protocol.quorum import count_majority
 from qlease.protocol.report_codec import ROW
 from qlease.protocol.reports import SeenHistory
 
 FIRST_HERALD_NUMBER: Final = 1
-_RETENTION_NS: Final = 5 * SECOND
-# The most by which a shard's copies age between two arrivals.
-_MAX_AGING_STEP_NS: Final = 100 * MILLISECOND
+PUSH_INTERVAL_NS: Final = 100 * MILLISECOND
 _MAX_RESPONSE_BYTES: Final = 256 << 10
+# A push goes to every replica, and each passes it on to the leader.
+_MAX_PUSH_BYTES: Final = 32 << 10
 
 
 class HeraldCopy(msgspec.Struct, array_like=True, gc=False):
@@ -43,41 +44,68 @@ class HeraldCopy(msgspec.Struct, array_like=True, gc=False):
         return self.first_number + len(self.rows) // ROW.size
 
 
-class HeraldQuery(msgspec.Struct, array_like=True):
-    """Asks for the heralds up to log time `before_us`. `known_numbers` has, by incarnation, those to omit.
+class HeraldBatch(msgspec.Struct, array_like=True):
+    """From a controller to its relays. A relay stores `copies` only before network time `deadline_ns`.
 
-    If another node than `leader` delivers the query, the response returns through that node.
+    It answers with a `HeraldReceipt`. The copies are overdue after `timeout_ns`.
+    `settled_numbers` has, by shard, those of `incarnation` that are listed or cancelled.
+    """
+
+    incarnation: int
+    settled_numbers: dict[int, list[int]]
+    sequence: int = 0
+    deadline_ns: int = 0
+    timeout_ns: int = 0
+    copies: list[HeraldCopy] = []
+
+
+class HeraldReceipt(msgspec.Struct, array_like=True):
+    incarnation: int
+    sequence: int
+
+
+class HeraldQuery(msgspec.Struct, array_like=True):
+    """Asks for the heralds up to log time `before_us`.
+
+    By incarnation, `known_numbers` has those to omit, and `settled_numbers` those that no later leader needs either.
     """
 
     shard: int
     before_us: int
     known_numbers: dict[int, list[int]]
-    leader: str
+    settled_numbers: dict[int, list[int]]
 
 
-_copies_decoder = msgspec.msgpack.Decoder(list[HeraldCopy])
+class HeraldResponse(msgspec.Struct, array_like=True):
+    """Copies of one incarnation from the node `holder`. One that `is_pushed` answers no query."""
+
+    holder: str
+    is_pushed: bool
+    copies: list[HeraldCopy]
+
+
+_batch_decoder = msgspec.msgpack.Decoder(HeraldBatch)
+_receipt_decoder = msgspec.msgpack.Decoder(HeraldReceipt)
 _query_decoder = msgspec.msgpack.Decoder(HeraldQuery)
+_response_decoder = msgspec.msgpack.Decoder(HeraldResponse)
 _detour_decoder = msgspec.msgpack.Decoder(tuple[str, bytes])
 
 
-def decode_copies(payload: bytes) -> list[HeraldCopy]:
-    return _copies_decoder.decode(memoryview(payload)[1:])
+def decode_batch(payload: bytes) -> HeraldBatch:
+    return _batch_decoder.decode(memoryview(payload)[1:])
+
+
+def decode_receipt(payload: bytes) -> HeraldReceipt:
+    return _receipt_decoder.decode(memoryview(payload)[1:])
+
+
+def decode_response(payload: bytes) -> HeraldResponse:
+    return _response_decoder.decode(memoryview(payload)[1:])
 
 
 def encode_detour(destination: str, payload: bytes) -> bytes:
     """Return a payload that its receiver's `HeraldStore` forwards as `payload` to `destination`."""
     return encode_payload(Kind.HERALD_DETOUR, (destination, payload))
-
-
-def count_herald_relays(coordinator_count: int) -> int:
-    """Return the number of relays that get each copy at once. One of them survives the loss of any minority."""
-    return count_majority(coordinator_count)
-
-
-def compute_retention_ns(testbed: TestbedSpec) -> int:
-    """A shard asks for a copy only after the pair's lifetime."""
-    lifetime_ns = testbed.pair_lifetime_ms * MILLISECOND * testbed.time_scale
-    return round(lifetime_ns + _RETENTION_NS * max(testbed.time_scale, 1))
 
 
 def count_leading_heralds(numbers: list[int]) -> int:
@@ -93,74 +121,111 @@ def take_new_rows(known_numbers: list[int], first_number: int, rows: bytes) -> b
     return b"".join(rows[ROW.size * (start - first_number) : ROW.size * (end - first_number)] for start, end in missing)
 
 
-class _ShardCopies:
-    """The copies of one shard. `time_ns` advances only while copies arrive, so an outage of the shard ages none."""
+class _Copies:
+    """The copies of one shard and incarnation. The next push is at `push_ns` or later, from `push_number` on."""
 
     def __init__(self) -> None:
-        self.time_ns = self.last_arrival_ns = 0
-        # By incarnation, in order of the last arrival: each copy, after `time_ns` at its arrival and the highest
-        # `next_number` up to it. Copies can arrive in any order, and repeatedly.
-        self.copies: OrderedDict[int, deque[tuple[int, int, HeraldCopy]]] = OrderedDict()
-
-    def add_copy(self, copy: HeraldCopy, now_ns: int, retention_ns: int) -> None:
-        self.time_ns += min(now_ns - self.last_arrival_ns, _MAX_AGING_STEP_NS)
-        self.last_arrival_ns, oldest_ns = now_ns, self.time_ns - retention_ns
-        if copy.incarnation not in self.copies:
-            self.copies[copy.incarnation] = deque()
-        self.copies.move_to_end(copy.incarnation)
-        stored = self.copies[copy.incarnation]
-        stored.append((self.time_ns, max(copy.next_number, stored[-1][1] if stored else 0), copy))
-        while stored[0][0] < oldest_ns:
-            stored.popleft()
-        while next(iter(self.copies.values()))[-1][0] < oldest_ns:
-            self.copies.popitem(last=False)
+        # By first number, each copy and the time at which it is overdue.
+        self.items: dict[int, tuple[HeraldCopy, int]] = {}
+        self.push_ns = self.push_number = 0
 
 
 class HeraldStore:
-    """The copies on one node, in memory. Each is kept until its shard has been active for the retention period."""
+    """The copies on one node, in memory. Each is kept until its controller or its shard says that it is settled.
 
-    def __init__(self, environment: Environment, testbed: TestbedSpec) -> None:
+    A shard's leader asks for overdue copies. If no query arrives, the store pushes them to `list_receivers(shard)`.
+    """
+
+    def __init__(
+        self,
+        environment: Environment,
+        list_receivers: Callable[[int], Sequence[str]],
+        read_network_time: Callable[[], int],
+    ) -> None:
         self._environment = environment
-        self._retention_ns = compute_retention_ns(testbed)
-        self._shards: defaultdict[int, _ShardCopies] = defaultdict(_ShardCopies)
+        self._list_receivers = list_receivers
+        self._read_network_time = read_network_time
+        self._copies: dict[tuple[int, int], _Copies] = {}
+        self._check_ns = 0
 
     def handle_message(self, sender: str, payload: bytes) -> None:
         """Store copies, answer a query, or forward a detour. Ignore any other payload."""
+        send = self._environment.send
         if payload[0] == Kind.HERALD_COPIES:
-            self.add_copies(decode_copies(payload))
+            batch = decode_batch(payload)
+            if batch.copies and self._read_network_time() < batch.deadline_ns:
+                self.add_copies(batch.copies, batch.timeout_ns)
+                send(sender, encode_payload(Kind.HERALD_RECEIPT, HeraldReceipt(batch.incarnation, batch.sequence)))
+            for shard, numbers in batch.settled_numbers.items():
+                self.remove_copies(shard, batch.incarnation, numbers)
+        elif payload[0] == Kind.HERALD_RESPONSE:
+            self.add_copies(decode_response(payload).copies, 0)
         elif payload[0] == Kind.HERALD_QUERY:
-            query = _query_decoder.decode(memoryview(payload)[1:])
-            for copies in self.answer_query(query):
-                response = encode_payload(Kind.HERALD_RESPONSE, copies)
-                self._environment.send(
-                    sender, response if sender == query.leader else encode_detour(query.leader, response)
-                )
+            for response in self.answer_query(_query_decoder.decode(memoryview(payload)[1:])):
+                send(sender, encode_payload(Kind.HERALD_RESPONSE, response))
         elif payload[0] == Kind.HERALD_DETOUR:
-            self._environment.send(*_detour_decoder.decode(memoryview(payload)[1:]))
+            send(*_detour_decoder.decode(memoryview(payload)[1:]))
 
-    def add_copies(self, copies: Iterable[HeraldCopy]) -> None:
-        now_ns = self._environment.read_clock()
+    def add_copies(self, copies: Iterable[HeraldCopy], timeout_ns: int) -> None:
+        overdue_ns = self._environment.read_clock() + timeout_ns
         for copy in copies:
-            self._shards[copy.shard].add_copy(copy, now_ns, self._retention_ns)
+            stored = self._copies.setdefault((copy.shard, copy.incarnation), _Copies())
+            stored.items.setdefault(copy.first_number, (copy, overdue_ns))
 
-    def answer_query(self, query: HeraldQuery) -> list[list[HeraldCopy]]:
+    def remove_copies(self, shard: int, incarnation: int, numbers: list[int]) -> None:
+        if (stored := self._copies.get((shard, incarnation))) is not None:
+            stored.items = {key: item for key, item in stored.items.items() if _is_missing(item[0], numbers)}
+            if not stored.items:
+                del self._copies[shard, incarnation]
+
+    def answer_query(self, query: HeraldQuery) -> list[HeraldResponse]:
         """Return one response for each incarnation of which `query` lacks a stored copy."""
-        return [copies for incarnation in query.known_numbers if (copies := self._find_copies(query, incarnation))]
+        responses = []
+        for incarnation, known_numbers in query.known_numbers.items():
+            self.remove_copies(query.shard, incarnation, query.settled_numbers.get(incarnation, []))
+            if (stored := self._copies.get((query.shard, incarnation))) is not None:
+                stored.push_ns = self._environment.read_clock() + PUSH_INTERVAL_NS
+                copies = (
+                    copy
+                    for _, (copy, _) in sorted(stored.items.items())
+                    if copy.last_birth_us + copy.offset_us <= query.before_us and _is_missing(copy, known_numbers)
+                )
+                if taken := _take_copies(copies, _MAX_RESPONSE_BYTES):
+                    responses.append(HeraldResponse(self._environment.name, False, taken))
+        return responses
 
-    def _find_copies(self, query: HeraldQuery, incarnation: int) -> list[HeraldCopy]:
-        """Return the oldest copies that `query` asks for."""
-        known_numbers, copies = query.known_numbers[incarnation], {}
-        first_number = FIRST_HERALD_NUMBER + count_leading_heralds(known_numbers)
-        for _, max_next_number, copy in reversed(self._shards[query.shard].copies.get(incarnation, ())):
-            if max_next_number <= first_number:
-                break
-            is_due = copy.last_birth_us + copy.offset_us <= query.before_us
-            if is_due and list_missing_ranges(known_numbers, copy.first_number, copy.next_number):
-                copies[copy.first_number, copy.next_number] = copy
-        response, byte_count = [], 0
-        for _, copy in sorted(copies.items()):
-            if byte_count >= _MAX_RESPONSE_BYTES:
-                break
-            response.append(copy)
-            byte_count += len(copy.rows)
-        return response
+    def advance(self) -> int | None:
+        """Push the overdue copies that no leader asks for. Return the time of the next check, if there is any copy."""
+        if not self._copies:
+            return None
+        if (now_ns := self._environment.read_clock()) >= self._check_ns:
+            self._check_ns = now_ns + PUSH_INTERVAL_NS // 2
+            for (shard, _), stored in self._copies.items():
+                if now_ns >= stored.push_ns:
+                    self._push_copies(shard, stored, now_ns)
+        return self._check_ns
+
+    def _push_copies(self, shard: int, stored: _Copies, now_ns: int) -> None:
+        """No answer may come back, so the pushes cycle through the copies."""
+        overdue = deque(copy for _, (copy, overdue_ns) in sorted(stored.items.items()) if overdue_ns <= now_ns)
+        overdue.rotate(-sum(copy.first_number < stored.push_number for copy in overdue))
+        if copies := _take_copies(overdue, _MAX_PUSH_BYTES):
+            stored.push_ns, stored.push_number = now_ns + PUSH_INTERVAL_NS, copies[-1].next_number
+            payload = encode_payload(Kind.HERALD_RESPONSE, HeraldResponse(self._environment.name, True, copies))
+            for name in self._list_receivers(shard):
+                if name != self._environment.name:
+                    self._environment.send(name, payload)
+
+
+def _is_missing(copy: HeraldCopy, numbers: list[int]) -> bool:
+    return bool(list_missing_ranges(numbers, copy.first_number, copy.next_number))
+
+
+def _take_copies(copies: Iterable[HeraldCopy], max_bytes: int) -> list[HeraldCopy]:
+    """Return the first of `copies`, up to the one that reaches `max_bytes`."""
+    taken, byte_count = [], 0
+    for copy in copies:
+        taken.append(copy)
+        if (byte_count := byte_count + len(copy.rows)) >= max_bytes:
+            break
+    return taken

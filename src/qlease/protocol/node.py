@@ -28,6 +28,7 @@ class Kind:
     HERALD_QUERY: Final = 24
     HERALD_RESPONSE: Final = 25
     HERALD_DETOUR: Final = 26
+    HERALD_RECEIPT: Final = 27
     REPORT: Final = 32
     ARCHIVE: Final = 37
     MAP: Final = 40

@@ -149,9 +149,11 @@ def estimate_barrier_ns(testbed: Testbed, demand: Demand) -> int:
     return hosts_ns + max(pinned_ns, default=median_low(round_trips_ns)) + correction_count * min(round_trips_ns)
 
 
-def compute_path_ns(controller_round_trip_ns: int, relay_round_trip_ns: int) -> int:
+def compute_path_ns(controller_round_trip_ns: int, relay_round_trip_ns: int, storage_ns: int | None = None) -> int:
     """Return the real time in which a step reaches an executor, its bits a tracker, and that one's value a processor.
 
-    The way back to the controller counts too, because it is the error of the bound on a pair's birth.
+    The way back to the controller counts too, because it is the error of the bound on a pair's birth. Before all
+    that, the relays store the heralds, in `storage_ns` or else one round trip.
     """
-    return controller_round_trip_ns + 2 * relay_round_trip_ns
+    storage_ns = relay_round_trip_ns if storage_ns is None else storage_ns
+    return storage_ns + controller_round_trip_ns + 2 * relay_round_trip_ns

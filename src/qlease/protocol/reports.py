@@ -147,7 +147,7 @@ class Report(msgspec.Struct, array_like=True):
 
     `faulted_runs` need a rollback. No later report has a herald of `stopped_runs`, or one from before `complete_us`.
     `herald_ranges` has the (start, stop) of the heralds' numbers, in their order; see `herald_copies`.
-    `unused_herald_numbers` were reserved for offers that made no pair.
+    `unused_herald_numbers` were cancelled, or up to 0.6.0 reserved for offers that made no pair.
     """
 
     worker: int
@@ -281,7 +281,7 @@ class Grant(msgspec.Struct, array_like=True):
 
     A run below `next_run` that is absent is over. The leases hold only for `incarnation`, until `expires_ns` on that
     worker's clock. `time_ns` is the log time of sending. Log time is at most `max_offset_ns` ahead of that clock.
-    `neighbor_herald_counts` has, by incarnation of a neighboring worker, the number up to which its heralds are listed.
+    `listed_herald_count` is the number up to which the heralds of `incarnation` are listed.
     `network_lag_ns` is the one value of log time less network time with which all workers date their reports.
     The worker with `obsolete_incarnation` has seen entries that the shard has lost, and must start again.
     """
@@ -295,7 +295,7 @@ class Grant(msgspec.Struct, array_like=True):
     leases: list[Lease]
     plans: list[RunPlan]
     max_offset_ns: int | None = None
-    neighbor_herald_counts: dict[int, int] = {}
+    listed_herald_count: int = 0
     pieces: list[SectionPieces] = []
     report_interval_ns: int = MAX_REPORT_INTERVAL_NS
     network_lag_ns: int | None = None

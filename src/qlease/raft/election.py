@@ -126,8 +126,8 @@ class Election:
             self._deadline_ns += now_ns - self._disk_wait_start_ns
             self._disk_wait_start_ns = NEVER
         self._deliver_grant(now_ns)
-        while self._waiting_pre_votes and member.log.jobs.is_idle:
-            self._answer_pre_vote(*self._waiting_pre_votes.popitem(), is_leading=False)
+        if self._waiting_pre_votes and member.log.jobs.is_idle:
+            self._answer_best_pre_vote()
         if not may_campaign:
             return NEVER
         if now_ns < self._deadline_ns:
@@ -217,6 +217,15 @@ class Election:
         if is_granted and not (log.jobs.is_idle or self._may_vote_from_memory()):
             self._waiting_pre_votes[candidate], is_granted = request, False
         self._send_reply(candidate, request, is_granted)
+
+    def _answer_best_pre_vote(self) -> None:
+        """Grants to all candidates that have waited for this disk would split their vote. The others ask again."""
+        requests, self._waiting_pre_votes = self._waiting_pre_votes, {}
+        ranking = [*self._member.membership.rank_voters(), *requests]
+        name = max(
+            requests, key=lambda name: (requests[name].last_term, requests[name].last_index, -ranking.index(name))
+        )
+        self._answer_pre_vote(name, requests[name], is_leading=False)
 
     def _resume_expired_vote(self, sender: str, reply: VoteReply) -> None:
         """Count a late grant, and return to its vote if that has now been won."""

@@ -137,7 +137,7 @@ class Router:
     def _deliver_payload(self, node: str, source: str, is_current: bool, destination: str, payload: bytes) -> None:
         receive = self._receivers.get(destination)
         # A pair that an earlier owner heralded must still be listed.
-        if receive and (is_current or payload[0] in (Kind.HERALD_COPIES, Kind.REPORT)):
+        if receive and (is_current or payload[0] in (Kind.HERALD_RESPONSE, Kind.REPORT)):
             self._senders.add(source)
             receive(source, payload)
         if not (receive and is_current):

@@ -43,7 +43,6 @@ class SocketRunner:
         self.read_clock = time.monotonic_ns
         self.read_wall_clock = time.time_ns
         self.before_write: Callable[[], None] | None = None
-        self.after_write: Callable[[], None] | None = None
         self.handle_probe: MessageHandler | None = None
         self.coalescing_ns = 0
         self.sent_frame_count = 0
@@ -129,8 +128,6 @@ class SocketRunner:
             self._is_step_scheduled = False
             if self._outbox:
                 self._write_outbox()
-            if self.after_write is not None:
-                self.after_write()
             self._schedule_step(deadline_ns)
         except Exception as error:
             self.fail(error)

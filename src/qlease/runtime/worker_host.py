@@ -21,9 +21,6 @@ _REPORT_MARGIN_NS: Final = 50 * MILLISECOND
 
 
 class HostedWorker(Node, Protocol):
-    def resend_reports(self) -> None:
-        """Send the unacknowledged reports a last time. After a partition, only they have the last heralds."""
-
     def begin_shutdown(self) -> None:
         """Have every run rolled back, and start no other."""
 
@@ -111,8 +108,6 @@ class WorkerHost(Router):
                 continue
             if name in self._workers:
                 logger.warning("%s stops %s, which runs on %s in epoch %d", self.name, name, owner.node, owner.epoch)
-                self._finish_turn(name)
-                self._workers[name].node.resend_reports()
                 self._stop_worker(name)
             if owner.node == self.name and name in self._layout.list_workers():
                 logger.info("%s starts %s in epoch %d", self.name, name, owner.epoch)
@@ -136,15 +131,10 @@ class WorkerHost(Router):
     def _restart_workers(self) -> None:
         self._layout, self._restart_ns = self.maps.current.layout, None
         for name in list(self._workers):
-            self._finish_turn(name)
             self._stop_worker(name)
         for name in self._layout.list_workers():
             if get_owner(self.owners, name).node == self.name:
                 self._start_worker(name)
-
-    def _finish_turn(self, name: str) -> None:
-        """The end of a turn sends the copies of its heralds."""
-        self._workers[name].node.advance()
 
     def _start_worker(self, name: str) -> None:
         environment, cleanup = _WorkerEnvironment(self, name, self._layout.generation), contextlib.ExitStack()

@@ -62,7 +62,7 @@ class NodeTypes(NamedTuple):
     ledger: Callable[..., LedgerService] = LedgerService
     catalog: Callable[..., CatalogService] = CatalogService
     worker: Callable[..., HostedWorker] = Worker
-    relay: Callable[..., Node] = Relay
+    relay: Callable[..., Relay] = Relay
 
 
 class NodeTraffic(NamedTuple):
@@ -392,7 +392,9 @@ class SimulatedCluster:
     def _create_router(self, process: Process, layout: Layout) -> Router:
         role, types = get_role(process.name), self._node_types
         if role == "relay":
-            return RoutedNode(process, layout, lambda environment: types.relay(environment, layout))
+            relay = RoutedNode(process, layout, lambda environment: types.relay(environment, layout))
+            relay.maps.subscribe(relay.node.apply_map)
+            return relay
         if role == "scheduler":
             return create_scheduler_node(process, layout, has_real_hosts=False)
         if role in DEVICE_ROLES:
@@ -425,21 +427,13 @@ class SimulatedCluster:
         self, process: Process, environment: Environment, layout: Layout, cleanup: ExitStack
     ) -> HostedWorker:
         worker = WorkerProcess(environment.name, process, layout)
-        cleanup.callback(lambda: worker.close())
+        cleanup.callback(worker.close)
 
         def store_trace(record: bytes) -> None:
             self.traces.append(TracedRecord(record, worker, process.local_time_ns))
 
-        def discard_traces(count: int) -> None:
-            nonlocal worker
-            del self.traces[len(self.traces) - count :]
-            worker.close()
-            worker = WorkerProcess(environment.name, process, layout)
-
         trace = store_trace if self.layout.settings.trace else None
-        return self._node_types.worker(
-            environment, layout, trace, set_coalescing=process.set_coalescing, discard_traces=discard_traces
-        )
+        return self._node_types.worker(environment, layout, trace, set_coalescing=process.set_coalescing)
 
     async def _run_sampler(self, shard: int) -> None:
         while True:

@@ -100,7 +100,9 @@ def build_protocol_node(
     if role == "relay":
         from qlease.devices.relay import Relay
 
-        return RoutedNode(runner, layout, lambda environment: Relay(environment, layout))
+        relay = RoutedNode(runner, layout, lambda environment: Relay(environment, layout))
+        relay.maps.subscribe(relay.node.apply_map)
+        return relay
     has_had_data = _has_had_data(directory, config, runner.name)
     router = _build_replica(runner, config, directory)
     replica = router.node.replica
@@ -134,12 +136,10 @@ def _build_worker_host(runner: SocketRunner, layout: Layout, directory: ClusterD
         create_directory(trace_directory := directory.get_node_directory(environment.name))
         trace_writers.append(writer := cleanup.enter_context(contextlib.closing(TraceWriter(trace_directory))))
         cleanup.callback(trace_writers.remove, writer)
-        return Worker(
-            environment, layout, writer.append_record, partial(_set_coalescing, runner), writer.discard_records
-        )
+        return Worker(environment, layout, writer.append_record, partial(_set_coalescing, runner))
 
     if layout.settings.trace:
-        runner.before_write = runner.after_write = flush_traces
+        runner.before_write = flush_traces
     return WorkerHost(runner, layout, create_worker)
 
 

@@ -27,7 +27,7 @@ SYNC_INTERVAL_S: Final = 1.0
 END_RECORD: Final = b"\xc1end of trace"
 # Followed by the Unix time in nanoseconds, in decimal. It precedes `END_RECORD`, except up to 0.6.0.
 EXIT_PREFIX: Final = b"\xc1exit "
-# Followed by the monotonic clock in decimal. It precedes the records of each turn, and follows its messages.
+# Up to 0.6.0, it marked the start and the end of each turn.
 TURN_PREFIX: Final = b"\xc1turn "
 # After a power loss, unsynced bytes may read as zeros. No record contains this many in a row.
 ZERO_RUN: Final = bytes(16)
@@ -44,9 +44,8 @@ class TraceWriter:
 
     def __init__(self, directory: Path, sync_interval_s: float = SYNC_INTERVAL_S) -> None:
         self._path = directory / f"{time.time_ns()}{TRACE_SUFFIX}"
-        self._has_failed = self._is_marked_abandoned = self._is_turn_open = False
+        self._has_failed = self._is_marked_abandoned = False
         self._records: list[bytes] = []
-        self._first_record_ns = 0
         try:
             self._file = self._path.open("xb", buffering=1 << 16)
         except OSError as error:
@@ -62,20 +61,12 @@ class TraceWriter:
         self._sync_thread.start()
 
     def append_record(self, record: bytes) -> None:
-        if not self._records:
-            self._first_record_ns = time.monotonic_ns()
         self._records.append(record)
 
-    def discard_records(self, count: int) -> None:
-        """Remove the last `count` records, which must follow the last `flush`."""
-        del self._records[len(self._records) - count :]
-
     def flush(self) -> None:
-        """Write the records of one turn. Call this in every turn, before and after its messages are sent."""
-        if self._records or self._is_turn_open:
-            time_ns = self._first_record_ns if self._records else time.monotonic_ns()
-            frames = encode_frames([b"%b%d" % (TURN_PREFIX, time_ns), *self._records])
-            self._is_turn_open, self._records = bool(self._records), []
+        """Write the records of one turn. Call this in every turn, before its messages are sent."""
+        if self._records:
+            frames, self._records = encode_frames(self._records), []
             self._try_operation(self._file.write, frames)
             self._try_operation(self._file.flush)
 
@@ -137,30 +128,6 @@ def list_trace_files(directory: Path) -> list[Path]:
 def read_trace_records(path: Path) -> Iterator[bytes]:
     """Yield the records of one trace file. A truncated last record is omitted."""
     return (frame for frame in _read_frames(path) if not frame.startswith((END_RECORD, EXIT_PREFIX, TURN_PREFIX)))
-
-
-def read_turns(path: Path) -> Iterator[tuple[int, float, list[bytes]]]:
-    """Yield the monotonic times of each turn's first record and of its end, and its records.
-
-    A turn ends when its messages are sent. The one in which the process died ends at infinity.
-    """
-    start_ns, records = 0, list[bytes]()
-    for frame in _read_frames(path):
-        if frame.startswith(TURN_PREFIX):
-            time_ns = int(frame.removeprefix(TURN_PREFIX))
-            if records:
-                yield start_ns, time_ns, records
-            start_ns, records = time_ns, []
-        elif not frame.startswith((END_RECORD, EXIT_PREFIX)):
-            records.append(frame)
-    if records:
-        yield start_ns, start_ns if is_trace_closed(path) else math.inf, records
-
-
-def read_closing_time_ns(path: Path) -> float:
-    """Return the monotonic time of the last turn of a worker that stopped cleanly, and otherwise infinity."""
-    markers = (frame for frame in _read_frames(path) if frame.startswith(TURN_PREFIX)) if is_trace_closed(path) else ()
-    return max((int(marker.removeprefix(TURN_PREFIX)) for marker in markers), default=math.inf)
 
 
 def _read_frames(path: Path) -> Iterator[bytes]:

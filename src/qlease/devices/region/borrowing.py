@@ -68,7 +68,7 @@ class BackboneController(Controller[BackboneScheduler]):
                 pack_group(rows, region) for rows in (steps, local_rows, slots, periods)
             )
             fields = (step_block, local_block, slot_block, period_block, self.scheduler.time_ns, sorted(runs))
-            self._send_message(
+            self._send_part(
                 region,
                 BackbonePart(
                     real_ns, clock_ns, *fields, first_bucket, slot_use[self._processor_controllers == region].tobytes()

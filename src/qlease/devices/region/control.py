@@ -2,22 +2,26 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Final, Generic, TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from qlease.devices.backpressure import BacklogEstimator
+from qlease.devices.herald_copier import HeraldCopier
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel.loading import load_plan
 from qlease.devices.kernel.scheduler import Schedule, Scheduler
 from qlease.devices.kernel.tables import NEVER_NS, RESERVATION_ROW, Records
-from qlease.devices.messages import ChannelMessage, RunReady, SchedulePart
+from qlease.devices.messages import BackbonePart, ChannelMessage, RunReady, SchedulePart
 from qlease.devices.open_report import ROW_TYPE
 from qlease.devices.region import tracing
 from qlease.devices.region.grouping import group_rows, pack_group, select_rows
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.report_codec import RowKind
 from qlease.protocol.reports import ReadyReport, RunPlan
+from qlease.protocol.row_blocks import RowBlock
 
 # About 10 ms of work, after which a turn's messages leave.
 MAX_EVENTS_PER_TURN: Final = 32_768
@@ -63,6 +67,7 @@ class Controller(Generic[SchedulerT]):
         self.scheduler = scheduler_type(
             host.testbed, host.layout.settings, host.layout.processor_workers, seed, host.is_tracing
         )
+        self.copier = HeraldCopier(host, worker)
         self._children: dict[int, set[int]] = {}
         self._waiting: dict[int, WaitingRun] = {}
         # In their order, the waiting runs that are ready.
@@ -147,7 +152,9 @@ class Controller(Generic[SchedulerT]):
         self._herald_count += len(schedule.heralds)
         self._report_heralds(schedule.heralds)
         if host.is_tracing:
-            tracing.trace_schedule(host, schedule, self.scheduler.pause_ns)
+            traces = tracing.predict_heralds(host, schedule.heralds, self.scheduler.pause_ns)
+            self.copier.call_when_stored(partial(tracing.trace_heralds, host, traces))
+            tracing.trace_slots(host, schedule.slots)
         self._send_schedule(schedule)
         for number in self.scheduler.take_faulted_runs():
             host.fault_run(host.runs[number])
@@ -195,8 +202,7 @@ class Controller(Generic[SchedulerT]):
 
     def _report_heralds(self, records: Records) -> None:
         host, offset_ns = self._host, self._events.offset_ns
-        if not host.copier.pending:
-            host.trace_count = 0
+        copies = []
         if (is_reservation := records["kind"] == RESERVATION_ROW).any():
             for run, key, position, sequence in records[["run", "key", "position", "sequence"]][
                 is_reservation
@@ -214,10 +220,9 @@ class Controller(Generic[SchedulerT]):
                 session.report.end_rows += select_rows(rows, ~is_herald).tobytes()
                 if not len(rows := select_rows(rows, is_herald)):
                     continue
-            number, encoded = session.next_herald_number, rows.tobytes()
-            session.next_herald_number += len(rows)
-            host.copier.add_herald(session, shard, session.identity, number, encoded, last_ns // 1000)
-            session.report.add_herald(number, encoded)
+            copies.append(session.add_heralds(shard, rows.tobytes(), last_ns // 1000))
+        if copies:
+            self.copier.add_batch(copies)
 
     def _send_schedule(self, schedule: Schedule) -> None:
         real_ns = self._events.real_ns
@@ -228,4 +233,15 @@ class Controller(Generic[SchedulerT]):
         groups = [dict(group_rows(rows, rows["worker"])) for rows in (steps, local_rows)]
         for worker in sorted(groups[0].keys() | groups[1].keys()):
             self.backlog.add_rows(worker, *(len(rows.get(worker, ())) for rows in groups))
-            self._send_message(worker, SchedulePart(time_ns, clock_ns, *(pack_group(rows, worker) for rows in groups)))
+            self._send_part(worker, SchedulePart(time_ns, clock_ns, *(pack_group(rows, worker) for rows in groups)))
+
+    def _send_part(self, worker: int, part: SchedulePart | BackbonePart) -> None:
+        """No other worker learns of a pair before its herald is stored. A region needs the backbone's time anyway."""
+
+        def send_part(are_heralds_stored: bool) -> None:
+            if are_heralds_stored:
+                self._send_message(worker, part)
+            elif isinstance(part, BackbonePart):
+                self._send_message(worker, replace(part, steps=RowBlock(), locals=RowBlock()))
+
+        self.copier.call_when_stored(send_part)

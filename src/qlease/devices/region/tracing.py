@@ -1,26 +1,36 @@
 """Writes the kernel's records as traces. This costs many times what the kernel does."""
 
+from collections import defaultdict
 from collections.abc import Callable
 
 from qlease.devices.host import DeviceHost
 from qlease.devices.kernel.execution import CORRECTION_BIT
-from qlease.devices.kernel.scheduler import Schedule
 from qlease.devices.kernel.tables import Records
-from qlease.devices.trace import CorrectionTrace, HeraldTrace, MeasurementTrace, SlotTrace
+from qlease.devices.trace import CorrectionTrace, HeraldTrace, MeasurementTrace, PredictionTrace, SlotTrace
 from qlease.protocol.report_codec import RowKind
 
 # Returns when uses take place, from their declared times and the bounds on their pairs' births.
 UseTimer = Callable[[Records, Records], Records]
 
 
-def trace_schedule(host: DeviceHost, schedule: Schedule, pause_ns: int) -> None:
+def predict_heralds(host: DeviceHost, rows: Records, pause_ns: int) -> list[HeraldTrace]:
+    """Write the predictions of `HERALD_ROW` records, and return the traces that follow once their copies are stored."""
     fields = ["run", "key", "kind", "position", "sequence", "link", "time_ns", "requested_ns"]
-    for number, key, kind, position, sequence, link, birth_ns, requested_ns in schedule.heralds[fields].tolist():
+    traces, pair_ids = [], defaultdict[str, list[str]](list)
+    for number, key, kind, position, sequence, link, birth_ns, requested_ns in rows[fields].tolist():
         if kind in (RowKind.HERALD, RowKind.LOST_HERALD):
             run, is_lost = host.runs[number], kind == RowKind.LOST_HERALD
-            header = (*host.date_trace(run, birth_ns), run.format_pair_id(key, position // 2, sequence), link)
-            host.write_trace(HeraldTrace(*header, is_lost, birth_ns, requested_ns, pause_ns=pause_ns))
-    trace_slots(host, schedule.slots)
+            pair_ids[run.program_id].append(pair_id := run.format_pair_id(key, position // 2, sequence))
+            header = (*host.date_trace(run, birth_ns), pair_id, link)
+            traces.append(HeraldTrace(*header, is_lost, birth_ns, requested_ns, pause_ns=pause_ns))
+    for item in pair_ids.items():
+        host.write_trace(PredictionTrace(*item))
+    return traces
+
+
+def trace_heralds(host: DeviceHost, traces: list[HeraldTrace], are_stored: bool) -> None:
+    for trace in traces if are_stored else ():
+        host.write_trace(trace)
 
 
 def trace_slots(host: DeviceHost, rows: Records) -> None:

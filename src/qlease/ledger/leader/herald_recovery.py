@@ -1,7 +1,7 @@
-"""Fetches from the relays the heralds that a worker is late to report, so that they are listed within P5's limit."""
+"""Fetches from the relays the heralds that a controller is late to report, so that they are listed in time for P5."""
 
 from collections import defaultdict
-from collections.abc import Callable, Set
+from collections.abc import Callable
 from typing import Final
 
 import numpy as np
@@ -14,25 +14,25 @@ from qlease.model.time_units import MILLISECOND
 from qlease.protocol.herald_copies import (
     HeraldCopy,
     HeraldQuery,
+    HeraldResponse,
     HeraldStore,
-    compute_retention_ns,
-    decode_copies,
     encode_detour,
     take_new_rows,
 )
-from qlease.protocol.layout import Layout, get_worker_name
+from qlease.protocol.layout import Layout
 from qlease.protocol.node import Environment, Kind, encode_payload
-from qlease.protocol.relay_choice import list_candidates, list_neighbors
-from qlease.protocol.report_codec import decode_report
-from qlease.protocol.reports import LeaderTerm, SeenHistory
+from qlease.protocol.relay_choice import list_candidates
+from qlease.protocol.reports import LeaderTerm
 
 QUERY_INTERVAL_NS: Final = 50 * MILLISECOND
 # A herald is fetched this long before the sweep that revokes its run, which allows for several queries and a batch.
 QUERY_LEAD_NS: Final = 200 * MILLISECOND
+# The queries for a revoked run end after this many timeouts of the sweep. The holders push any later herald.
+_QUERY_DURATION_FACTOR: Final = 4
 
 
 class HeraldRecovery:
-    """Lives for one term of leadership. While every worker reports in time, it sends nothing."""
+    """Lives for one term of leadership. While every controller reports in time, it sends nothing."""
 
     def __init__(
         self,
@@ -47,67 +47,56 @@ class HeraldRecovery:
         self._store = store
         self._propose = propose
         self._term = term
-        self._retention_us = compute_retention_ns(state.layout.testbed) // 1000
-        self._query_due_us = 0
-        # The log time since which this leader has queried without interruption.
-        self._active_since_us = term.time_ns // 1000
-        self._shard = state.shard
+        self._query_due_us = self._sweep_us = 0
         # During a change of the cluster map, the copies may be where either layout sends them.
         self.layouts = [state.layout]
         self._query_count = 0
         # By incarnation, the numbers of the heralds that are listed or that this term has queued.
         self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
 
-    def send_queries(self, now_us: int, sweep_ns: int, silent_workers: Set[int]) -> None:
+    def send_queries(self, now_us: int, sweep_ns: int) -> None:
         """Ask for the overdue heralds, if a query is due at log time `now_us`."""
         if now_us >= self._query_due_us:
-            if now_us - self._query_due_us > QUERY_LEAD_NS // 1000:
-                self._active_since_us = now_us
-            self._query_due_us = now_us + QUERY_INTERVAL_NS // 1000
-            self.query_holders(now_us, (sweep_ns - QUERY_LEAD_NS) // 1000, silent_workers)
+            self._query_due_us, self._sweep_us = now_us + QUERY_INTERVAL_NS // 1000, sweep_ns // 1000
+            self.query_holders(now_us, (sweep_ns - QUERY_LEAD_NS) // 1000)
 
-    def query_holders(self, now_us: int, min_age_us: int, silent_workers: Set[int]) -> bool:
-        """Ask the late workers' relays and the shard's replicas. Return whether any worker is late.
+    def query_holders(self, now_us: int, min_age_us: int) -> bool:
+        """Ask the relays of the late controllers, and return whether there are any.
 
-        This leader reads its own store directly, so that no fault of the network delays those copies.
         The followers take turns to forward a second query, in case this leader does not reach a relay.
-        Those of `silent_workers` that have generated or received the heralds are asked too. While there are any,
-        the relays take turns to forward a third query, in case no replica reaches a holder.
         """
         state, name, before_us = self._state, self._environment.name, now_us - min_age_us
-        replicas = state.layout.list_ledger_replicas(self._shard)
-        numbers_by_holder: defaultdict[str, dict[int, list[int]]] = defaultdict(dict)
-        for worker in sorted(self._find_late_workers(now_us, before_us)):
-            numbers = {item: self._merge_numbers(worker, item) for item in state.record.workers[worker].sequences}
-            for holder in set(replicas).union(*(_list_holders(item, worker, silent_workers) for item in self.layouts)):
-                numbers_by_holder[holder] |= numbers
+        queries: defaultdict[str, HeraldQuery] = defaultdict(lambda: HeraldQuery(state.shard, before_us, {}, {}))
+        for worker in sorted(self._find_late_controllers(now_us, before_us)):
+            for holder in set[str]().union(*(_list_holders(layout, worker) for layout in self.layouts)):
+                for incarnation in state.record.workers[worker].sequences:
+                    queries[holder].known_numbers[incarnation] = self._merge_numbers(worker, incarnation)
+                queries[holder].settled_numbers |= state.record.workers[worker].listed_heralds
         self._query_count += 1
-        groups = [[item for item in replicas if item != name], state.layout.list_relays() if silent_workers else []]
-        forwarders = [group[-self._query_count % len(group)] for group in groups if group]
-        for holder, numbers in sorted(numbers_by_holder.items()):
-            query = HeraldQuery(self._shard, before_us, numbers, name)
+        followers = [item for item in state.layout.list_ledger_replicas(state.shard) if item != name]
+        for holder, query in sorted(queries.items()):
             if holder == name:
-                for copies in self._store.answer_query(query):
-                    self._propose_copies(copies)
+                for response in self._store.answer_query(query):
+                    self._propose_copies(response.copies)
                 continue
             self._environment.send(holder, payload := encode_payload(Kind.HERALD_QUERY, query))
-            for forwarder in forwarders:
-                if holder != forwarder:
-                    self._environment.send(forwarder, encode_detour(holder, payload))
-        return bool(numbers_by_holder)
+            if followers and (follower := followers[-self._query_count % len(followers)]) != holder:
+                self._environment.send(follower, encode_detour(holder, payload))
+        return bool(queries)
 
-    def store_early_report(self, payload: bytes) -> None:
-        """Keep the heralds of a report that cannot be logged, because an earlier one is missing."""
-        report, start = decode_report(payload), 0
-        rows = np.frombuffer(report.rows, REPORT_ROW)
-        header = (report.worker, report.incarnation, self._shard, SeenHistory(self._term), 0)
-        for first_number, stop_number in report.herald_ranges:
-            heralds, start = rows[start : start + stop_number - first_number], start + stop_number - first_number
-            times_us = int(heralds["age_us"].max()), int(heralds["time_us"].max())
-            self._store.add_copies([HeraldCopy(*header, *times_us, first_number, heralds.tobytes())])
-
-    def handle_response(self, payload: bytes) -> None:
-        self._propose_copies(decode_copies(payload))
+    def handle_response(self, response: HeraldResponse) -> None:
+        """Answer a push with a query, which fetches the holder's other overdue copies and ends the listed ones."""
+        self._propose_copies(response.copies)
+        if response.is_pushed:
+            first, record = response.copies[0], self._state.record
+            worker, incarnation = record.workers.get(first.worker), first.incarnation
+            settled = [] if worker is None else list(worker.listed_heralds.get(incarnation, ()))
+            for copy in response.copies:
+                if worker is None or incarnation not in worker.sequences or not copy.seen.is_continued_by(self._term):
+                    add_range(settled, copy.first_number, copy.next_number)
+            known_numbers, before_us = self._merge_numbers(first.worker, incarnation), record.time_us - self._sweep_us
+            query = HeraldQuery(first.shard, before_us, {incarnation: known_numbers}, {incarnation: settled})
+            self._environment.send(response.holder, encode_payload(Kind.HERALD_QUERY, query))
 
     def _propose_copies(self, copies: list[HeraldCopy]) -> None:
         """Propose the unknown heralds of one incarnation's copies. They overtake a backlog of reports."""
@@ -130,21 +119,21 @@ class HeraldRecovery:
             command.rows = rows.tobytes()
             self._propose(encode_command(command))
 
-    def _find_late_workers(self, now_us: int, before_us: int) -> set[int]:
-        """Return the workers that may have old unreported heralds. A restarted one never closes its revoked runs."""
+    def _find_late_controllers(self, now_us: int, before_us: int) -> set[int]:
+        """Return those that may have old unreported heralds. A restarted one never closes its revoked runs."""
         workers, late_workers = self._state.record.workers, set[int]()
         lagging_workers = {index for index, worker in workers.items() if worker.complete_us < before_us}
-        # An outage may have left no time to ask for the heralds of a revoked run.
-        has_resumed = self._active_since_us >= now_us - self._retention_us
         for program in self._state.record.programs.values():
             for run in reversed(program.runs.values()):
-                if (revoked_us := run.revoked_us or now_us) < now_us - self._retention_us and not has_resumed:
+                if (revoked_us := run.revoked_us or now_us) < now_us - _QUERY_DURATION_FACTOR * self._sweep_us:
                     break
                 if revoked_us < now_us - QUERY_LEAD_NS // 1000:
                     late_workers.update(run.open_workers)
                 elif run.started_us < before_us:
                     late_workers.update(lagging_workers.intersection(run.open_workers))
-        return late_workers
+        return late_workers & {
+            item for layout in self.layouts for item in (layout.controller, *layout.regional_controllers)
+        }
 
     def _merge_numbers(self, worker: int, incarnation: int) -> list[int]:
         """Add the listed heralds of `incarnation` to its known ones, and return those."""
@@ -155,13 +144,5 @@ class HeraldRecovery:
         return numbers
 
 
-def _list_holders(layout: Layout, worker: int, silent_workers: Set[int]) -> set[str]:
-    """Return the relays that have copies of the heralds of `worker`, and the silent workers that have."""
-    if worker >= layout.worker_count:
-        return set(layout.list_relays())
-    # The remote end of an offer sends the copy of its pair.
-    senders = {worker, *list_neighbors(layout, worker)}
-    links = zip(layout.testbed.links, layout.generator_workers, strict=True) if silent_workers else ()
-    end_workers = {layout.processor_workers[end] for ends, host in links if host == worker for end in ends}
-    holders = set(map(get_worker_name, silent_workers & (senders | end_workers)))
-    return holders.union(*(list_candidates(layout, sender) for sender in senders))
+def _list_holders(layout: Layout, worker: int) -> list[str]:
+    return list_candidates(layout, worker) if worker < layout.worker_count else []

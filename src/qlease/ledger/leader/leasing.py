@@ -8,8 +8,6 @@ After a forced recovery or a restore, a running worker may have seen entries tha
 whose numbers it will assign again. Its heartbeat shows that. Such an incarnation is ignored, and told to start again.
 """
 
-from collections import defaultdict
-
 import msgspec
 
 from qlease.ledger.finality import CATCH_UP_NS, compute_timeouts
@@ -23,10 +21,9 @@ from qlease.ledger.state.clock_offset import NetworkLag, limit_report_times
 from qlease.ledger.state.commands import PostponeStall, SetIncarnation, StartTerm, Sweep, encode_command
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.state.program import Program
-from qlease.model.testbed import Testbed
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
 from qlease.protocol.herald_copies import HeraldStore, count_leading_heralds
-from qlease.protocol.layout import Layout, get_worker_name
+from qlease.protocol.layout import get_worker_name
 from qlease.protocol.ledger_api import WorkerStatus
 from qlease.protocol.node import Environment, Kind, encode_generation, encode_payload
 from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns, compute_run_weight
@@ -78,16 +75,6 @@ class _Contact:
         return is_sampled and 1000 * header.offset_us <= sampled_ns - worker_ns
 
 
-def _list_heralding_neighbors(layout: Layout, testbed: Testbed) -> defaultdict[int, list[int]]:
-    """Return, by worker, the other workers that host a generator of one of its processors."""
-    neighbors: defaultdict[int, list[int]] = defaultdict(list)
-    for link, link_worker in zip(testbed.links, layout.generator_workers, strict=True):
-        for worker in (layout.processor_workers[end] for end in link.ends):
-            if worker != link_worker and link_worker not in neighbors[worker]:
-                neighbors[worker].append(link_worker)
-    return neighbors
-
-
 class LeaseService:
     """Lives for one term of leadership."""
 
@@ -118,7 +105,6 @@ class LeaseService:
         self._timeouts = timeouts = compute_timeouts(state.testbed, layout.settings)
         self._lease_duration_ns, self._worker_timeout_ns = timeouts.lease_ns, timeouts.worker_ns
         self._sweep_timeout_ns = timeouts.sweep_ns
-        self._heralding_neighbors = _list_heralding_neighbors(layout, state.testbed)
         self._stall_guard = StallGuard(state.testbed, self._count_link_heralds)
         self._replica.propose(encode_command(StartTerm(timeouts.report_ns // 1000, has_herald_numbers=True)))
 
@@ -162,15 +148,12 @@ class LeaseService:
             return
         last_sequence = contact.proposed_sequences.get(header.incarnation, record.sequences[header.incarnation])
         next_sequence = max(last_sequence, header.acknowledged_sequence) + 1
-        if header.sequence < next_sequence or self.batcher.queue.byte_count >= MAX_BACKLOG_BYTES:
+        if header.sequence != next_sequence or self.batcher.queue.byte_count >= MAX_BACKLOG_BYTES:
             return
         if not contact.is_offset_possible(header):
             payload = limit_report_times(payload, self._replica.read_log_time() // 1000)
-        if header.sequence == next_sequence:
-            contact.proposed_sequences[header.incarnation] = header.sequence
-            self.batcher.queue.push_report(header.worker, payload)
-        else:
-            self.recovery.store_early_report(payload)
+        contact.proposed_sequences[header.incarnation] = header.sequence
+        self.batcher.queue.push_report(header.worker, payload)
 
     def handle_heartbeat(self, worker: int, payload: bytes) -> None:
         heartbeat = _heartbeat_decoder.decode(memoryview(payload)[1:])
@@ -293,20 +276,18 @@ class LeaseService:
         state = self._state
         if any(programs[0].record.run is None for programs in self._programs_by_worker.values()):
             self._index_programs()
-        silent_workers = set()
         for worker in self._programs_by_worker:
             contact = self._get_contact(worker)
             contact.silence_ns += elapsed_ns
             self._update_lags(worker, contact, elapsed_ns)
             if self._is_silent(contact):
-                silent_workers.add(worker)
                 # Its next process waits for a grant.
                 contact.renewal_due_ns = min(contact.renewal_due_ns, now_ns + 2 * TICK_NS)
                 if state.get_incarnation(worker):
                     self._propose_incarnation(worker, contact, 0)
             if now_ns >= contact.renewal_due_ns:
                 self._send_grant(worker, now_ns)
-        self.recovery.send_queries(self._replica.read_log_time() // 1000, self._sweep_timeout_ns, silent_workers)
+        self.recovery.send_queries(self._replica.read_log_time() // 1000, self._sweep_timeout_ns)
         if now_ns >= self._stall_check_ns:
             self._stall_check_ns = now_ns + STALL_CHECK_INTERVAL_NS
             self._update_pacing()
@@ -399,7 +380,9 @@ class LeaseService:
             leases,
             plans,
             max_offset_ns,
-            self._collect_neighbor_herald_counts(worker),
+            count_leading_heralds(state.record.workers[worker].listed_heralds.get(incarnation, []))
+            if incarnation
+            else 0,
             pieces,
             self.batcher.pacing.report_interval_ns,
             self._network_lag.value_ns,
@@ -408,10 +391,3 @@ class LeaseService:
         )
         payload = encode_generation(state.layout.generation) + encode_payload(Kind.GRANT, grant)
         self._environment.send(get_worker_name(worker), payload)
-
-    def _collect_neighbor_herald_counts(self, worker: int) -> dict[int, int]:
-        counts: dict[int, int] = {}
-        for neighbor in (worker, *self._heralding_neighbors[worker]):
-            if (record := self._state.record.workers.get(neighbor)) is not None:
-                counts |= {key: count_leading_heralds(numbers) for key, numbers in record.listed_heralds.items()}
-        return counts

@@ -8,6 +8,7 @@ from qlease.model.errors import QleaseError
 from qlease.raft.health.monitor import MAX_SUSPECT_COUNT, RETRY_FACTOR
 from qlease.raft.replica import Replica
 from qlease.runtime.rpc.client import RequestClient
+from qlease.storage.job_queue import NEVER
 
 
 class Dependent(Protocol):
@@ -33,14 +34,13 @@ class ReachabilityMonitor:
         if replica.is_leader and now_ns >= self._check_due_ns:
             self._check_due_ns = now_ns + replica.election_timeout_ns
             self._check_suspects(now_ns)
-        if (
-            replica.health.is_surveying
-            and now_ns >= self._probe_due_ns
-            and not all(replica.health.probed_nodes.values())
-        ):
-            self._probe_due_ns = now_ns + replica.heartbeat_interval_ns
-            self._send_probes()
-        return min(self.client.advance(), self._check_due_ns) if replica.is_leader else self.client.advance()
+        due_ns = self._check_due_ns if replica.is_leader else NEVER
+        if replica.health.is_surveying and not all(replica.health.probed_nodes.values()):
+            if now_ns >= self._probe_due_ns:
+                self._probe_due_ns = now_ns + replica.resend_interval_ns
+                self._send_probes()
+            due_ns = min(due_ns, self._probe_due_ns)
+        return min(due_ns, self.client.advance())
 
     def record_forwarded_request(self) -> None:
         """A caller cannot reach this leader, so its dependencies are suspects even if it needs none of them now."""

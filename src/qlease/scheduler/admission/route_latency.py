@@ -21,7 +21,7 @@ RETRY_AFTER_S = 10.0
 def check_route_latency(model: RouteModel, placement: Placement) -> None:
     """Raise if every route of one edge is too slow. The refusal is temporary, because the latency may be."""
     round_trips = model.round_trips
-    if round_trips.controller_ns.max() + round_trips.relays_ns.max() <= _compute_allowance_ns(
+    if round_trips.controller_ns.max() + 2 * round_trips.relays_ns.max() <= _compute_allowance_ns(
         model.testbed, model.settings
     ):
         return
@@ -49,9 +49,12 @@ def describe_route_latency(model: RouteModel, routes: set[Route]) -> str | None:
 
 
 def _sum_round_trips_ns(model: RouteModel, route: Route) -> int:
-    """Return the real age of a pair at its correction, with the error of the bound on its birth, if it had no lead."""
+    """Return the real age of a pair at its correction, with the error of the bound on its birth, if it had no lead.
+
+    One trip through the relays stores its herald, and one brings its bits.
+    """
     round_trips, processors = model.round_trips, list(route)
-    return int(round_trips.controller_ns[processors].max() + round_trips.relays_ns[processors].max())
+    return int(round_trips.controller_ns[processors].max() + 2 * round_trips.relays_ns[processors].max())
 
 
 @lru_cache(16)

@@ -19,7 +19,7 @@ from qlease.verify.history import ClientRecord
 
 CLIENT_SUFFIX: Final = ".clients-v1.jsonl"
 OUTAGE_FILE: Final = "outages-v1.jsonl"
-ISOLATION_FILE: Final = "isolations-v2.jsonl"
+ISOLATION_FILE: Final = "isolations-v3.jsonl"
 # Log time can be this far behind the wall clock that dates a node's start.
 _LOG_TIME_MARGIN_S: Final = 1.0
 # A log file spans upgrades, and releases up to 0.6.0 logged as `qlease.consensus`.

@@ -13,6 +13,7 @@ import time
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from concurrent.futures import Executor
+from functools import partial
 from pathlib import Path
 from typing import Any, Final, NamedTuple
 
@@ -31,7 +32,7 @@ from qlease.cluster.node.trace_file import (
 )
 from qlease.cluster.options import count_usable_cores
 from qlease.cluster.supervisor.control import NotRunningError
-from qlease.devices.trace import LocalTrace, PairTrace, ProgramTrace
+from qlease.devices.trace import PairTrace, ProgramTrace, RunTrace
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import Testbed
 from qlease.model.testbed_updates import build_bounding_testbed
@@ -277,11 +278,8 @@ class _Auditor:
 
     def _find_isolations(self, sources: list[_TraceSource]) -> None:
         if faults := read_isolations(self._cluster.directory):
-            paths = [source.path for source in sources]
-            worker_faults = [[fault for fault in faults if fault.worker == source.worker] for source in sources]
-            for isolations in self._executor.map(
-                list_pair_isolations, paths, worker_faults, [self._layout] * len(paths)
-            ):
+            list_isolations = partial(list_pair_isolations, faults=faults, layout=self._layout)
+            for isolations in self._executor.map(list_isolations, [source.path for source in sources]):
                 for pair_id, periods in isolations.items():
                     self._isolations[get_program_id(pair_id)].setdefault(pair_id, []).extend(periods)
 
@@ -379,29 +377,29 @@ def _split_trace_file(
             return times_ns, list(checker.list_violations())
         checker.add_records(decoded)
         for record in decoded:
-            if isinstance(record, LocalTrace):
+            if isinstance(record, RunTrace):
                 batches[record.program_id].append(record)
             elif isinstance(record, PairTrace):
                 batches[get_program_id(record.pair_id)].append(record)
         for program_id, batch in batches.items():
             times_ns.setdefault(program_id, None)
-            if batch_times_ns := [record.time_ns for record in batch if not isinstance(record, LocalTrace)]:
+            if batch_times_ns := [record.time_ns for record in batch if not isinstance(record, RunTrace)]:
                 _extend_range(times_ns, program_id, batch_times_ns)
             with (work_directory / f"{program_id}.{source.number}").open("ab") as file:
                 file.write(encoder.encode_lines(batch))
 
 
-def _read_traces(task: _ProgramTask) -> tuple[list[DeviceEvent] | None, list[LocalTrace]]:
-    events, local_traces = [], []
+def _read_traces(task: _ProgramTask) -> tuple[list[DeviceEvent] | None, list[RunTrace]]:
+    events, run_traces = [], []
     for source in task.trace_sources or ():
         content = (task.work_directory / f"{task.program_id}.{source.number}").read_bytes()
         for record in msgspec.json.Decoder(ProgramTrace).decode_lines(content):
-            if isinstance(record, LocalTrace):
-                local_traces.append(record)
+            if isinstance(record, RunTrace):
+                run_traces.append(record)
             else:
                 may_be_unreported = record.clock_ns >= source.unreported_from_ns
                 events.append(DeviceEvent(record, record.clock_ns, source.number, may_be_unreported))
-    return None if task.trace_sources is None else events, local_traces
+    return None if task.trace_sources is None else events, run_traces
 
 
 def _read_program(task: _ProgramTask, digest: bytes) -> StoredProgram:

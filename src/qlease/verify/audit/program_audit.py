@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from qlease.devices.trace import LocalTrace
+from qlease.devices.trace import RunTrace
 from qlease.model.testbed import Testbed
 from qlease.verify.audit import pair_checks, purification_checks, result_checks
 from qlease.verify.audit.evidence import AuditReport, DeviceEvent, ShardContext, StoredProgram, Violation
@@ -23,7 +23,7 @@ class ProgramEvidence(NamedTuple):
     committed_copies: Mapping[str, StoredProgram | None]
     client_records: Sequence[ClientRecord]
     events: Sequence[DeviceEvent] | None
-    local_traces: Sequence[LocalTrace] = ()
+    run_traces: Sequence[RunTrace] = ()
 
 
 def audit_program(evidence: ProgramEvidence, context: ShardContext) -> AuditReport:
@@ -50,7 +50,7 @@ def audit_program(evidence: ProgramEvidence, context: ShardContext) -> AuditRepo
         if evidence.events is not None:
             report.add_count("device_events", len(evidence.events))
             tracer = TraceChecker(program, context)
-            checks.append(tracer.check_events(evidence.events, evidence.local_traces))
+            checks.append(tracer.check_events(evidence.events, evidence.run_traces))
     elif evidence.events:
         report.add_count("traced_programs_not_stored")
     for violation in itertools.chain(*checks):

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import product
 from typing import Any, TypeGuard
 
-from qlease.devices.trace import HeraldTrace, LocalTrace, MeasurementTrace
+from qlease.devices.trace import HeraldTrace, LocalTrace, MeasurementTrace, PredictionTrace, RunTrace
 from qlease.model.results import OperationResult
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.audit.causality import OperationTimes, check_causality
@@ -40,7 +40,7 @@ class TraceChecker:
         self._measurements: dict[tuple[str, int], DeviceEvent] = {}
         self._corrections: dict[tuple[str, int], DeviceEvent] = {}
 
-    def check_events(self, events: Sequence[DeviceEvent], local_traces: Iterable[LocalTrace]) -> Iterator[Violation]:
+    def check_events(self, events: Sequence[DeviceEvent], run_traces: Sequence[RunTrace]) -> Iterator[Violation]:
         """`events` must list the events of each process in their order."""
         yield from self._index_events(events)
         for record in (event.record for event in events):
@@ -48,11 +48,13 @@ class TraceChecker:
             self._traced_devices[get_epoch(record.pair_id)].add(device)
         if not self._context.has_shared_clock:
             self._clock_bounds = self._build_clock_bounds()
-        yield from self._check_heralds()
+        predictions = (record for record in run_traces if isinstance(record, PredictionTrace))
+        predicted_ids = {pair_id for record in predictions for pair_id in record.pair_ids}
+        yield from self._check_heralds(predicted_ids)
         yield from self._check_uses()
         for result, halves in self._list_result_halves():
             yield from self._check_result(result, halves)
-        times = self._collect_times(local_traces)
+        times = self._collect_times(record for record in run_traces if isinstance(record, LocalTrace))
         self.timed_count = len(times)
         yield from check_causality(self._program, self._context, times)
 
@@ -146,7 +148,8 @@ class TraceChecker:
             if is_offered_use(record):
                 self._offered_ids.add(record.pair_id)
 
-    def _check_heralds(self) -> Iterator[Violation]:
+    def _check_heralds(self, predicted_ids: set[str]) -> Iterator[Violation]:
+        """A controller that fails while it stores a herald leaves a pair that may be listed, and is never used."""
         for pair_id, event in self._heralds.items():
             assert isinstance(event.record, HeraldTrace)
             link = self._testbed.links[event.record.link].ends
@@ -160,6 +163,7 @@ class TraceChecker:
             if (
                 pair_id not in self._heralds
                 and pair_id not in self._offered_ids
+                and pair_id not in predicted_ids
                 and not self._excuse_lost_record(pair_id)
             ):
                 yield Violation("P5", f"pair {pair_id}", "the ledger lists it, but no link heralded it")

@@ -74,10 +74,6 @@ class FaultyProcesses:
             self._start_node(name)
         return names
 
-    def is_sending_blocked(self, name: str) -> bool:
-        """Return whether a partition drops what `name` sends to every other node."""
-        return self._node_faults[name].blocked_destinations.issuperset(set(self.names) - {name})
-
     def copy_disks(self, replicas: Collection[str]) -> None:
         """Keep the present data of `replicas` for later `old-disk` faults."""
         for name in replicas:

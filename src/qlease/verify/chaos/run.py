@@ -33,7 +33,6 @@ from qlease.verify.audit.directory_audit import REPORT_DELAY_NS, audit_cluster
 from qlease.verify.audit.evidence import AuditReport, Violation
 from qlease.verify.audit.injected_isolations import InjectedIsolation
 from qlease.verify.chaos.clients import LoadProcess, LoadShare
-from qlease.verify.chaos.node_faults import POLL_INTERVAL_S
 from qlease.verify.chaos.process_faults import FaultyProcesses
 from qlease.workloads.workload import Workload
 
@@ -173,36 +172,20 @@ class _ChaosRun:
         if kind in DISK_FAULTS:
             names = [name for name in names if name in list_replicas(self._layout)]
         duration_s = self._random.uniform(0.05, 1) * self._options.max_fault_duration_s
-        old_offsets = self._read_log_offsets() if target in ("worker", "all") else {}
+        old_offsets = self._read_log_offsets() if kind == RESTART_FAULT else {}
         injected_ns, injected_at = time.monotonic_ns(), time.time()
         with self._processes.faults["kill" if kind == RESTART_FAULT else kind](names):
-            active_ns, is_cut_off = time.monotonic_ns(), self._processes.is_sending_blocked(names[0])
+            active_ns = time.monotonic_ns()
             time.sleep(duration_s)
-        ended_ns, ended_at = time.monotonic_ns(), time.time()
+        ended_ns = time.monotonic_ns()
         self._wait_for_recovery()
         if kind == RESTART_FAULT:
             self._record_restart(injected_at, old_offsets)
             # The relays' copies end with the workers.
-            self._record_isolation(self._layout.list_workers(), (0, active_ns), injected_at, None, old_offsets)
-        elif is_cut_off:
-            turns_ns = (injected_ns, ended_ns + round(POLL_INTERVAL_S * SECOND))
-            self._record_isolation(names, turns_ns, injected_at, ended_at, old_offsets)
-        elif kind in ("kill", "pause"):
-            # Only the turn within which the worker has stopped may not have sent its copies.
-            turns_ns = ((active_ns + ended_ns) // 2,) * 2 if kind == "pause" else (active_ns, active_ns)
-            self._record_isolation(names, turns_ns, injected_at, ended_at if kind == "pause" else None, old_offsets)
+            records = [InjectedIsolation(shard, active_ns, injected_at + item) for shard, item in old_offsets.items()]
+            append_records(self._audit_directory / ISOLATION_FILE, records)
         at_s, recovery_s = injected_ns / SECOND - self._start_time, time.monotonic() - ended_ns / SECOND
         return FaultRecord(at_s, kind, target, names, duration_s, recovery_s)
-
-    def _record_isolation(
-        self, workers: list[str], turns_ns: tuple[int, int], start: float, end: float | None, offsets: dict[int, float]
-    ) -> None:
-        """`offsets` converts the Unix times `start` and `end`. It is empty unless the fault affects workers."""
-        records = [
-            InjectedIsolation(shard, get_node_index(name), *turns_ns, start + offset, end and end + offset)
-            for name, (shard, offset) in itertools.product(workers, offsets.items())
-        ]
-        append_records(self._audit_directory / ISOLATION_FILE, records)
 
     def _record_restart(self, killed_at: float, old_offsets: dict[int, float]) -> None:
         """Record an outage of each shard until a majority of its replicas listened again. Log time may have jumped."""

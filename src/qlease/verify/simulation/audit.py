@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 from functools import partial
 from typing import Final
 
-from qlease.devices.trace import CorrectionTrace, HeraldTrace, LocalTrace, PairTrace
+from qlease.devices.trace import CorrectionTrace, HeraldTrace, PairTrace, RunTrace
 from qlease.ledger.state.machine import LedgerState
 from qlease.model.results import OperationResult
 from qlease.model.testbed import Testbed
@@ -53,7 +53,7 @@ class SimulatedAuditor:
     def audit_disks(self) -> AuditReport:
         """Audit what the ledger replicas have on their disks, against the devices' and the clients' records."""
         layout, report, events = self._cluster.layout, AuditReport(), group_events(self._cluster.traces)
-        local_traces = group_local_traces(self._cluster.traces)
+        run_traces = group_run_traces(self._cluster.traces)
         for violation in check_processors(self._cluster.traces):
             report.add_violation(violation)
         homes: dict[str, int] = {}
@@ -99,7 +99,7 @@ class SimulatedAuditor:
                     decoded = {copy: decode_program(copy) if copy else None for copy in set(encoded.values())}
                     copies = {name: decoded[copy] for name, copy in encoded.items()}
                     traced = events[job.id] if layout.settings.trace else None
-                    evidence = ProgramEvidence(copies, {}, job.records, traced, local_traces[job.id])
+                    evidence = ProgramEvidence(copies, {}, job.records, traced, run_traces[job.id])
                     report.merge(audit_program(evidence, context))
                     if program := copies[newest]:
                         attempts += list_link_attempts(program, events[job.id], context.select_testbed(program).testbed)
@@ -189,10 +189,10 @@ def _check_read_times(
             yield Violation("timing", f"program {job.id}", message)
 
 
-def group_local_traces(traces: Iterable[TracedRecord]) -> defaultdict[str, list[LocalTrace]]:
-    records: defaultdict[str, list[LocalTrace]] = defaultdict(list)
+def group_run_traces(traces: Iterable[TracedRecord]) -> defaultdict[str, list[RunTrace]]:
+    records: defaultdict[str, list[RunTrace]] = defaultdict(list)
     for encoded, _, _ in traces:
-        if isinstance(record := decode_trace(encoded), LocalTrace):
+        if isinstance(record := decode_trace(encoded), RunTrace):
             records[record.program_id].append(record)
     return records
 

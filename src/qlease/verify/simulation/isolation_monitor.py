@@ -12,7 +12,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from qlease.protocol.herald_copies import decode_copies
+from qlease.protocol.herald_copies import decode_batch
 from qlease.protocol.layout import get_node_index
 from qlease.protocol.node import Kind, encode_generation
 from qlease.protocol.relay_choice import list_candidates
@@ -100,7 +100,7 @@ class IsolationMonitor:
 
 def _decode_heralds(payload: bytes) -> Iterator[HeraldReport]:
     if payload[0] == Kind.HERALD_COPIES:
-        yield from (read_herald(row) for copy in decode_copies(payload) for row in ROW.iter_unpack(copy.rows))
+        yield from (read_herald(row) for copy in decode_batch(payload).copies for row in ROW.iter_unpack(copy.rows))
 
 
 def _has_path(holder: _Holder, sample: FaultSample, replicas: list[str]) -> bool:
