@@ -113,6 +113,7 @@ class _Handler(BaseHTTPRequestHandler):
         content = msgspec.json.encode(response[1])
         self.send_response(response[0])
         self.send_header("Content-Length", str(len(content)))
+        self.send_header("Qlease-Gateways", str(self.server.gateway.cluster_status.get("urls")))
         self.end_headers()
         self.wfile.write(content)
 

@@ -56,6 +56,17 @@ def test_client_learns_the_other_gateways(start_gateway):
         assert job.result().counts == {"1": 3}
 
 
+def test_client_learns_the_gateway_that_replaces_another(start_gateway):
+    first, removed, added = (start_gateway(ACCEPTED) for _ in range(3))
+    with connect(first) as client:
+        for peer in (removed, added):
+            first.cluster_status = {"urls": [first.url, peer.url]}
+            client.submit(SOURCE)
+        first.stop()
+        client.submit(SOURCE)
+    assert added.requests and not removed.requests
+
+
 def test_token_is_not_sent_to_a_plaintext_or_local_peer_of_a_remote_gateway():
     advertised = ["http://b.invalid:1", "https://127.0.0.1:2", "https://c.invalid:3/"]
     assert select_peer_urls("https://a.invalid:1", advertised) == ["https://c.invalid:3"]

@@ -19,6 +19,8 @@ Relaxation = Literal["exact", "twirled"]
 
 # With this header, a submission declares that no earlier request with its idempotency key can have been accepted.
 FIRST_ATTEMPT_HEADER = "Qlease-First-Attempt"
+# Every response has this header, whose value changes with the URLs of the cluster's gateways.
+GATEWAYS_HEADER = "Qlease-Gateways"
 
 # The shots of each bitstring. A program with bindings has one such table for each point.
 Counts = dict[str, int] | list[dict[str, int]]

@@ -13,6 +13,7 @@ from qlease.client.http import protocol
 from qlease.client.http.failover import AdmissionBackoff, RetriedRequest
 from qlease.client.http.proxies import ProxyTransport
 from qlease.model.errors import AuthenticationError, NotFoundError, OverloadedError, QleaseError, UnavailableError
+from qlease.model.program import GATEWAYS_HEADER
 
 T = TypeVar("T")
 
@@ -46,7 +47,7 @@ class Connection:
         retry_timeout_s: float | None,
         first_contact_timeout_s: float,
     ) -> None:
-        self.urls = list(urls)
+        self.urls = self._given_urls = list(urls)
         self._token = token
         self._attempt_timeout_s = attempt_timeout_s
         self._retry_timeout_s = _DEFAULT_RETRY_TIMEOUT_S if retry_timeout_s is None else retry_timeout_s
@@ -54,7 +55,7 @@ class Connection:
         self._first_contact_timeout_s = min(first_contact_timeout_s, self._retry_timeout_s)
         self._gateway_index = 0
         self._has_connected = False
-        self._has_discovered = False
+        self._gateways_digest: str | None = None
         # The idempotency keys of submissions that ended with an attempt which may still be delivered.
         self._unresolved_keys: set[str | None] = set()
         self._http = httpx.Client(
@@ -186,7 +187,7 @@ class Connection:
 
     def skip_gateway(self, url: str) -> None:
         """Prefer the next gateway, unless `url` no longer belongs to the preferred one."""
-        preferred = self.urls[self._gateway_index]
+        preferred = self.urls[self._gateway_index % len(self.urls)]
         if f"{url}/".startswith(f"{preferred}/"):
             self._gateway_index = (self._gateway_index + 1) % len(self.urls)
 
@@ -194,7 +195,7 @@ class Connection:
         response = self._http.send(request, stream=is_stream)
         self._has_connected = True
         if response.is_success:
-            self._discover_gateways(url)
+            self._discover_gateways(url, response.headers.get(GATEWAYS_HEADER, ""))
             return response
         error = protocol.decode_error(response.status_code, response.read(), response.headers.get("Retry-After"))
         if isinstance(error, AuthenticationError) and not self._token:
@@ -204,9 +205,9 @@ class Connection:
             )
         raise error
 
-    def _discover_gateways(self, url: str) -> None:
-        """Learn the cluster's other gateways. After a failure the next successful request tries again."""
-        if self._has_discovered:
+    def _discover_gateways(self, url: str, digest: str) -> None:
+        """Learn the cluster's gateways when they have changed. After a failure the next successful request tries."""
+        if digest == self._gateways_digest:
             return
         try:
             status_url, headers = f"{url}/v1/cluster?replicas=false", {"Authorization": f"Bearer {self._token}"}
@@ -214,8 +215,11 @@ class Connection:
             advertised = msgspec.json.decode(response.content, type=_AdvertisedUrls).urls
         except (httpx.HTTPError, msgspec.DecodeError):
             return
-        self.urls = list(dict.fromkeys([*self.urls, *protocol.select_peer_urls(url, advertised)]))
-        self._has_discovered = True
+        # A given URL that is not advertised may be that of a dead host, so it is tried last.
+        preferred, peers = self.urls[self._gateway_index % len(self.urls)], protocol.select_peer_urls(url, advertised)
+        given_peers = [item for item in self._given_urls if item in peers]
+        self.urls = list(dict.fromkeys([preferred, *given_peers, *peers, *self._given_urls]))
+        self._gateway_index, self._gateways_digest = 0, digest
 
 
 def _raise_if_untrusted(url: str, error: BaseException | None) -> None:

@@ -1,8 +1,11 @@
 """The security headers of every response, and the cross-origin access that lets the dashboard fail over."""
 
-from collections.abc import Iterable
+import zlib
+from collections.abc import Collection
 
 from aiohttp import hdrs, web
+
+from qlease.model.program import GATEWAYS_HEADER
 
 # A token is never sent implicitly, as a cookie is, so another origin can read only what its own token allows. The
 # dashboard's origin cannot be listed, because a gateway does not know every name under which its host is reached.
@@ -21,7 +24,7 @@ _POLICY = (
 class ResponseHeaders:
     """`gateway_urls` are the only other origins to which the dashboard may connect."""
 
-    def __init__(self, gateway_urls: Iterable[str]) -> None:
+    def __init__(self, gateway_urls: Collection[str]) -> None:
         # The policy has no syntax for an IPv6 address, so such a gateway is allowed by its scheme and port.
         sources = dict.fromkeys(
             f"{url.partition('[')[0]}*{url.partition(']')[2]}" if "[" in url else url for url in gateway_urls
@@ -34,6 +37,7 @@ class ResponseHeaders:
             "Referrer-Policy": "no-referrer",
             "Cache-Control": "no-store",
             "Server": "qlease",
+            GATEWAYS_HEADER: f"{zlib.crc32(' '.join(gateway_urls).encode()):08x}",
         }
 
     async def add_headers(self, request: web.Request, response: web.StreamResponse) -> None:
