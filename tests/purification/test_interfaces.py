@@ -10,7 +10,7 @@ import stim
 from qiskit import QuantumCircuit
 
 import qlease
-from qlease.analysis import rerun_record, run_sweep
+from qlease.analysis import explain_program, rerun_record, run_sweep
 from qlease.analysis.rerun import list_differences
 from qlease.client.records.tables import build_table
 from qlease.gateway.routes import arrow_results
@@ -132,6 +132,14 @@ def test_command_saves_a_record_that_reruns_and_explains(tmp_path, capsys):
 def test_invalid_value_is_refused(field, value):
     with pytest.raises(qlease.InvalidInputError, match=field):
         qlease.VirtualCluster(LINE).submit(PROBE, **{field: value})
+
+
+def test_explanation_expects_every_pair_of_a_purified_hop():
+    noise, source = STABLE_NOISE | {"initial_fidelity": 1}, "qreg q[2];" + "cx q[0],q[1];" * 100
+    job = qlease.VirtualCluster(LINE, seed=1).submit(source, partition=[0, 1], purification_rounds=2, noise=noise)
+    explanation = explain_program(job)
+    assert explanation.expected_generation_s == pytest.approx(100 * 4 * 0.002, rel=0.01)
+    assert explanation.phases_s["link_wait"] == 0
 
 
 def test_arrow_and_lines_agree_on_routes_with_and_without_rounds():

@@ -5,6 +5,7 @@ from collections import Counter
 import msgspec
 import numpy as np
 import pyarrow.compute as pc
+from scipy.special import betainc
 
 from qlease.analysis import columns
 from qlease.analysis.columns import Floats, Integers, ProgramInput, ResultColumns
@@ -253,6 +254,8 @@ def _find_pair_phase_ends(record: ProgramRecord, results: ResultColumns, path: I
     rows = columns.find_result_rows(results, pairs)
     order = np.lexsort((pairs.heralded_s, *pairs.link_ends.T))
     is_same_link = (pairs.link_ends[order[1:]] == pairs.link_ends[order[:-1]]).all(axis=1)
+    # The inputs of one hop's purification do not wait for each other.
+    is_same_link &= pairs.keys[order[1:]] != pairs.keys[order[:-1]]
     previous_herald_s = np.full(len(rows), np.nan)
     previous_herald_s[order[1:][is_same_link]] = pairs.heralded_s[order[:-1][is_same_link]]
 
@@ -270,20 +273,25 @@ def _find_pair_phase_ends(record: ProgramRecord, results: ResultColumns, path: I
 
 def _sum_expected_generation_s(record: ProgramRecord, testbed: Testbed, remote_rows: Integers) -> float:
     routes = record.result_table["route"].take(remote_rows).to_pylist()
-    operation_counts: Counter[tuple[tuple[int, float], ...]] = Counter()
-    for route, count in Counter(map(tuple, routes)).items():
+    pair_counts = pc.list_value_length(record.result_table["pairs"].take(remote_rows)).to_pylist()
+    operation_counts: Counter[tuple[tuple[tuple[int, float], ...], int]] = Counter()
+    for (route, pair_count), count in Counter(zip(map(tuple, routes), pair_counts, strict=True)).items():
         links = (testbed.links[link] for link in testbed.list_route_links(route))
-        operation_counts[tuple(sorted((link.attempt_period_ns, link.mean_generation_ns) for link in links))] += count
-    return sum(count * _compute_mean_maximum_ns(hops) for hops, count in operation_counts.items()) / SECOND
+        hops = tuple(sorted((link.attempt_period_ns, link.mean_generation_ns) for link in links))
+        operation_counts[hops, pair_count // len(hops)] += count
+    return sum(count * _compute_mean_maximum_ns(*key) for key, count in operation_counts.items()) / SECOND
 
 
-def _compute_mean_maximum_ns(hops: tuple[tuple[int, float], ...]) -> float:
-    """Return the mean time until every hop has a pair. A hop is (attempt period, mean of its geometric time).
+def _compute_mean_maximum_ns(hops: tuple[tuple[int, float], ...], pair_count: int) -> float:
+    """Return the mean time until every hop has `pair_count` pairs. A hop is (attempt period, mean time for a pair).
 
-    It integrates the probability that some hop has no pair yet, which changes only at the end of an attempt.
+    It integrates the probability that some hop lacks a pair, which changes only at the end of an attempt.
     """
     grids_ns = [
-        period_ns * np.ceil(np.linspace(0, _INTEGRATED_MEAN_COUNT * mean_ns / period_ns, _GRID_POINT_COUNT))
+        period_ns
+        * np.ceil(
+            np.linspace(0, (_INTEGRATED_MEAN_COUNT + 2 * (pair_count - 1)) * mean_ns / period_ns, _GRID_POINT_COUNT)
+        )
         for period_ns, mean_ns in hops
     ]
     times_ns = np.unique(np.append(grids_ns, 0.0))
@@ -291,5 +299,6 @@ def _compute_mean_maximum_ns(hops: tuple[tuple[int, float], ...]) -> float:
     bounds_ns = np.array([times_ns[:-1], times_ns[1:] - 0.5])
     probabilities = np.ones_like(bounds_ns)
     for period_ns, mean_ns in hops:
-        probabilities *= 1 - (1 - period_ns / mean_ns) ** (bounds_ns // period_ns)
+        spare_counts = bounds_ns // period_ns - pair_count + 1
+        probabilities *= (spare_counts > 0) * betainc(pair_count, spare_counts.clip(min=1), period_ns / mean_ns)
     return float(np.sum(np.diff(times_ns) * (1 - probabilities.mean(axis=0))))
