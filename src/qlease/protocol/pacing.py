@@ -28,6 +28,11 @@ FULL_RUN_OPERATION_COUNT: Final = 1024
 # A leader gets at most one report in this time, unless that would exceed the longest interval.
 INTERVAL_PER_WORKER_NS: Final = MILLISECOND
 MIN_ENTRY_INTERVAL_NS: Final = 2 * MILLISECOND
+# A small program has three commands and few live runs. So each program in a shard's memory, beyond those of one
+# optimizer's loop, lengthens the time between entries up to a limit; see journal/idle-wait.md.
+IDLE_PROGRAM_COUNT: Final = 64
+ENTRY_INTERVAL_PER_PROGRAM_NS: Final = MILLISECOND // 8
+MAX_RATE_INTERVAL_NS: Final = 16 * MILLISECOND
 REPORTS_PER_RENEWAL: Final = 3
 MIN_RENEWAL_INTERVAL_NS: Final = 100 * MILLISECOND
 # The live runs of a shard share this many times `lease_window`, and each gets from 1 to `MAX_WINDOW_FACTOR` of them.
@@ -70,8 +75,11 @@ def compute_run_weight(operation_count: int, commit_latency_ns: int) -> float:
     return min((MIN_RUN_WEIGHT + operation_count / FULL_RUN_OPERATION_COUNT) * slowdown, 1)
 
 
-def choose_pacing(run_count: float, worker_count: int, commit_latency_ns: int) -> ShardPacing:
-    """Return the pacing of a shard with these live runs and leased workers, and this measured latency of a batch."""
+def choose_pacing(run_count: float, worker_count: int, commit_latency_ns: int, program_count: int = 0) -> ShardPacing:
+    """Return the pacing of a shard with these live runs and leased workers, and this measured latency of a batch.
+
+    `program_count` includes the programs that finished in the last seconds, so it follows the rate of small ones.
+    """
     interval_ns = max(
         MIN_REPORT_INTERVAL_NS,
         round(run_count * INTERVAL_PER_RUN_NS),
@@ -81,7 +89,9 @@ def choose_pacing(run_count: float, worker_count: int, commit_latency_ns: int) -
     if interval_ns > MAX_UNALIGNED_INTERVAL_NS:
         return BUSIEST_PACING
     hold_ns = max(interval_ns // 2, MIN_REPORT_INTERVAL_NS)
-    return ShardPacing(interval_ns, hold_ns, max(hold_ns - MIN_REPORT_INTERVAL_NS, MIN_ENTRY_INTERVAL_NS))
+    rate_interval_ns = min((program_count - IDLE_PROGRAM_COUNT) * ENTRY_INTERVAL_PER_PROGRAM_NS, MAX_RATE_INTERVAL_NS)
+    entry_interval_ns = max(hold_ns - MIN_REPORT_INTERVAL_NS, rate_interval_ns, MIN_ENTRY_INTERVAL_NS)
+    return ShardPacing(interval_ns, hold_ns, entry_interval_ns)
 
 
 def compute_report_delay_ns(report_interval_ns: int, term_age_ns: int) -> int:

@@ -72,8 +72,9 @@ class ReportBatcher:
         is_measured = self.has_backlog and self.applied_bytes
         return round(self.queue.byte_count / self._max_unapplied_bytes * MAX_UNAPPLIED_NS) if is_measured else 0
 
-    def update_pacing(self, run_count: float, worker_count: int) -> ShardPacing:
-        self.queue.worker_count, self.pacing = worker_count, choose_pacing(run_count, worker_count, self.latency_ns)
+    def update_pacing(self, run_count: float, worker_count: int, program_count: int = 0) -> ShardPacing:
+        self.queue.worker_count = worker_count
+        self.pacing = choose_pacing(run_count, worker_count, self.latency_ns, program_count)
         if self._environment.read_clock() < self._recovered_ns:
             self.pacing = choose_pacing(0, 0, 0)._replace(report_interval_ns=self.pacing.report_interval_ns)
         self._replica.set_batch_interval(self.pacing.entry_interval_ns)

@@ -226,7 +226,8 @@ class LeaseService:
         deadlines = ((item.record.submitted_us, item.compiled.demand.deadline_s) for item in programs)
         is_urgent = any(time_s is not None and start_us + 1e6 * time_s < horizon_us for start_us, time_s in deadlines)
         weights = (compute_run_weight(program.progress.total_count, self.batcher.latency_ns) for program in programs)
-        self.batcher.update_pacing(0 if is_urgent else sum(weights), len(self._programs_by_worker))
+        run_count, program_count = (0, 0) if is_urgent else (sum(weights), len(self._state.programs))
+        self.batcher.update_pacing(run_count, len(self._programs_by_worker), program_count)
 
     def _get_batch_due_ns(self) -> int:
         """Timeouts and renewals follow log time, which only an entry advances. So a batch may have no report."""
