@@ -10,7 +10,7 @@ import pytest
 from qlease.devices.kernel.sharing import RegionScheduler
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
-from qlease.model.testbed import TestbedSpec, build_grid_links
+from qlease.model.testbed import LinkOverride, TestbedSpec, build_grid_links
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.audit import link_checks
 from qlease.verify.audit.directory_audit import audit_cluster
@@ -195,6 +195,30 @@ def test_region_uses_the_slots_that_the_backbone_leaves_idle():
     # With one slot of processor 1, the link would make 383 pairs per second instead of 500.
     assert counts[1] > 3 * 440
     assert finish_programs(cluster, auditor) == [0] * 3
+
+
+def test_slow_link_elsewhere_does_not_throttle_a_processor_that_shares_its_slots():
+    cluster, auditor = create_regions(link_overrides=(LinkOverride((4, 5), attempt_period_us=1e6),))
+    submit_gates(cluster, (0, 3), 1, 1, "crossing", suffix="delay[4s] q;")
+    submit_gates(cluster, (0, 1) * 4, 4, 400, "local")
+    cluster.run_until(SECOND)
+    assert count_births(cluster, 0, 2 * SECOND)[1] > 900
+    assert cluster.run_until_done(10 * SECOND)
+    assert_no_violation(auditor.audit_after_recovery())
+
+
+@pytest.mark.parametrize("slot_count", [4, 8])
+def test_slow_link_beside_a_busy_one_gets_a_shared_slot(slot_count):
+    slow_link = LinkOverride((1, 2), attempt_period_us=1e5, success_probability=1.0, memory_loss_probability=0.0)
+    cluster, auditor = create_regions(communication_qubits=slot_count, link_overrides=(slow_link,))
+    submit_gates(cluster, (0, 1, 3), 1, 300, "crossing", suffix="delay[3s] q;")
+    submit_gates(cluster, (0, 1) * 4, 4, 400, "fast")
+    submit_gates(cluster, (1, 2) * 2, 2, 20, "slow")
+    cluster.run_until(SECOND)
+    assert count_births(cluster, 1, 2 * SECOND)[2] >= 18
+    assert cluster.run_until_done(20 * SECOND)
+    assert_no_violation(auditor.audit_after_recovery())
+    assert get_slot_counts(cluster, FIRST_REGION) == [slot_count] * 6
 
 
 def test_audit_finds_a_region_that_ignores_the_slots_of_the_backbone(monkeypatch):

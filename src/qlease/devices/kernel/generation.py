@@ -159,6 +159,8 @@ def _start_generation(tables: Tables, index: int) -> None:
     failure_count = math.log(1 - draw_uniform(tables)) / generator.log_failure
     duration_ns = int(min(math.floor(failure_count + 1) * float(generator.period_ns), float(NEVER_NS >> 2)))
     generator.end_ns = generator.start_ns + duration_ns
+    if generator.end_ns - generator.period_ns >= tables.counters[0].now_ns:
+        generator.first_freed_count = generator.second_freed_count = 0
     tables.nodes[schedule_event(tables, generator.end_ns, BIRTH, index, 0)].value = generator.version
     if tables.counters[0].is_backbone:
         announce_period(tables, index, generator.start_ns, generator.end_ns)

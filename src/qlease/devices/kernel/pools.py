@@ -89,7 +89,7 @@ def report_reservations(tables: Tables, index: int) -> None:
 def _evict_spare(tables: Tables, index: int) -> None:
     """Drop a spare of a processor without a free slot if an operation needs one."""
     processor, is_needed, spare = tables.processors[index], False, 0
-    for port in range(processor.first_port, processor.first_port + processor.port_count * (processor.free_count == 0)):
+    for port in range(processor.first_port, processor.first_port + processor.port_count * (processor.free_count <= 0)):
         link = tables.links[tables.ports[port]]
         request = link.booked_requests or link.one_hop_requests
         is_needed |= link.lent_count == 0 and request != 0 and tables.nodes[request].key != _SPARE_PRIORITY

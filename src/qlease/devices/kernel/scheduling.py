@@ -125,12 +125,13 @@ def set_backbone_slots(tables: Tables, index: int, slot_count: int) -> bool:
     Unfinished claims beyond the remaining slots are aborted, because an older claim could wait for them in a cycle.
     """
     processor = tables.processors[index]
-    own_count = processor.slot_count - slot_count
+    processor.slot_count += processor.backbone_slot_count * processor.is_divided
+    processor.free_count += processor.backbone_slot_count * processor.is_divided
+    own_count, processor.backbone_slot_count = processor.slot_count - slot_count, 0
     while processor.claimed_count >= own_count and hop_claims.abort_younger_claim(tables, index, 0):
         if not has_headroom(tables):
             return False
-    processor.claim_limit, processor.backbone_slot_count = max(own_count - 1, 1), 0
-    processor.shared_until_ns = tables.counters[0].now_ns
+    processor.claim_limit, processor.shared_until_ns = max(own_count - 1, 1), tables.counters[0].now_ns
     share_unclaimed_slots(processor)
     task = tables.nodes[push_task(tables, 0, kinds.RELEASE_SLOTS, index, 0)]
     task.value = task.execution = 0

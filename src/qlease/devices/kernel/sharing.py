@@ -11,7 +11,7 @@ from qlease.devices.kernel.slot_loans import BUCKET_COUNT
 from qlease.devices.kernel.tables import PERIOD_ROW, Records, Tables
 from qlease.model.settings import Settings
 from qlease.model.slots import build_backbone_testbed
-from qlease.model.testbed import Testbed
+from qlease.model.testbed import LinkSpec, Testbed
 
 # A bucket of `slot_loans` lasts at least about a millisecond.
 _MIN_BUCKET_SHIFT: Final = 20
@@ -24,6 +24,13 @@ def _configure_buckets(tables: Tables) -> None:
     counters.short_hold_ns = 2 * tables.links["delay_ns"].max() + tables.processors["measurement_ns"].max()
     counters.bucket_shift = max(int(counters.max_period_ns + counters.short_hold_ns).bit_length(), _MIN_BUCKET_SHIFT)
     tables.slot_use = np.zeros((len(tables.processors), BUCKET_COUNT), np.int16)
+
+
+def _has_unequal_links(links: Sequence[LinkSpec]) -> bool:
+    """Return whether one of `links` makes more than one pair, on average, during an attempt of another."""
+    return bool(links) and max(link.attempt_period_ns for link in links) > min(
+        link.mean_generation_ns for link in links
+    )
 
 
 class RegionScheduler(Scheduler):
@@ -39,6 +46,9 @@ class RegionScheduler(Scheduler):
     ) -> None:
         super().__init__(testbed, settings, processor_workers, seed, is_tracing)
         _configure_buckets(self._memory.tables)
+        self._memory.tables.processors["is_divided"] = [
+            _has_unequal_links([testbed.links[link] for link in links.values()]) for links in testbed.neighbors
+        ]
 
     def add_periods(self, rows: Records) -> None:
         """Take `PERIOD_ROW` records, in the order in which the backbone has announced them."""
@@ -82,7 +92,8 @@ class RegionScheduler(Scheduler):
         rows = tables.processors[processors]
         lent_counts = credit_counts[rows["first_port"] + rows["port_count"]] - credit_counts[rows["first_port"]]
         slot_counts = rows["backbone_slot_count"]
-        return bool(((slot_counts > 0) & (rows["free_count"] + lent_counts >= slot_counts)).all())
+        excess_counts = np.where(rows["is_divided"], 0, slot_counts - lent_counts) - rows["free_count"]
+        return bool(((slot_counts > 0) & (excess_counts <= 0)).all())
 
     def measure_link_use(self) -> tuple[Records, Records]:
         """Return by link the mean time that its heralds so far took to generate, and whether a pair is ordered."""

@@ -3,6 +3,9 @@
 The backbone records the most slots that it uses in each *bucket* of network time. A region lends its links all slots as
 if it were alone, but an attempt counts only if one was really free. A half that may wait for long must fit the region's
 own half of the slots. Any other is gone within `short_hold_ns`, for which the backbone's use is known.
+
+Every slot that is freed during an attempt counts as taken, so a slow link beside a fast one would never get its own.
+Such a processor `is_divided`: the region gives up the backbone's slots, and `free_count` is negative until it has.
 """
 
 from typing import Final
@@ -29,9 +32,8 @@ def change_free_slots(tables: Tables, index: int, change: int) -> None:
             max(peak_count, used_count - change),
             bucket,
         )
-    elif change > 0:
-        processor.freed_count = change + _count_recently_freed_slots(tables, processor)
-        processor.freed_ns = counters.now_ns
+    elif change > 0 and processor.claim_limit + 1 < processor.slot_count:
+        _record_freed_slots(tables, index, change)
     processor.free_count += change
 
 
@@ -41,6 +43,8 @@ def share_unclaimed_slots(processor: Record) -> None:
     slot_count = processor.slot_count - processor.claim_limit - 1
     if slot_count > 0 and processor.claimed_count <= processor.claim_limit:
         processor.backbone_slot_count, processor.shared_until_ns = slot_count, NEVER_NS
+        processor.slot_count -= slot_count * processor.is_divided
+        processor.free_count -= slot_count * processor.is_divided
 
 
 @jit
@@ -67,17 +71,22 @@ def _count_used_slots(processor: Record) -> int:
 
 
 @jit
-def _count_recently_freed_slots(tables: Tables, processor: Record) -> int:
-    """Return a bound on the slots that were freed during an attempt that ends now."""
-    counters = tables.counters[0]
-    return int(processor.freed_count if counters.now_ns - processor.freed_ns < counters.max_period_ns else 0)
+def _record_freed_slots(tables: Tables, index: int, count: int) -> None:
+    """Count slots of processor `index` as taken for each of its links whose successful attempt is under way."""
+    processor = tables.processors[index]
+    for port in range(processor.first_port, processor.first_port + processor.port_count):
+        generator = tables.generators[tables.ports[port]]
+        if tables.counters[0].now_ns > generator.end_ns - generator.period_ns:
+            is_first_end = tables.links[tables.ports[port]].first_end == index
+            generator.first_freed_count += count * is_first_end
+            generator.second_freed_count += count * (not is_first_end)
 
 
 @jit
 def _has_slot(tables: Tables, index: int, link: int, is_short: bool) -> bool:
     """The free slots go to the generating links in the order of their most urgent requests."""
     processor = tables.processors[index]
-    if processor.backbone_slot_count == 0:
+    if processor.backbone_slot_count == 0 or processor.is_divided:
         return True
     half_count, earlier_count, urgency = _count_used_slots(processor), 0, _get_urgency(tables, link)
     for port in range(processor.first_port, processor.first_port + processor.port_count):
@@ -86,7 +95,9 @@ def _has_slot(tables: Tables, index: int, link: int, is_short: bool) -> bool:
         earlier_count += credit_count > 0 and _get_urgency(tables, tables.ports[port]) < urgency
     if not is_short and half_count >= processor.slot_count - processor.backbone_slot_count:
         return False
-    taken_count = half_count + earlier_count + _count_recently_freed_slots(tables, processor)
+    generator = tables.generators[link]
+    freed_count = generator.first_freed_count if tables.links[link].first_end == index else generator.second_freed_count
+    taken_count = half_count + earlier_count + freed_count
     return bool(taken_count + _find_backbone_peak(tables, index) < processor.slot_count)
 
 

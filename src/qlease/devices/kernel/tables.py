@@ -103,10 +103,10 @@ RUN: Final = _define_record(
 
 # `claimed_count` attempts of several hops have a claim, and `active_count` of those have started. `free_count` slots
 # are neither lent to a link nor full. `claimants` has the claims that `wound-wait` may abort.
-# `slot_loans` explains the fields from `backbone_slot_count` to `freed_count`.
+# `slot_loans` explains the fields from `is_divided` to `last_bucket`.
 PROCESSOR: Final = _define_record(
     "worker slot_count free_count claim_limit claimed_count active_count booked_deadline_ns measurement_ns delay_ns "
-    "backbone_slot_count shared_until_ns last_bucket freed_ns freed_count first_port port_count waiters claimants",
+    "is_divided backbone_slot_count shared_until_ns last_bucket first_port port_count waiters claimants",
     float64="swap_probability",
 )
 # What the scheduler knows of a link. It has ordered `demand_count` pairs and lent `lent_count` slots of each end, until
@@ -120,9 +120,10 @@ LINK: Final = _define_record(
 # What only a link's generator knows. It has `request_count` orders without a pair, and `credit_count` slots.
 # It generates from `start_ns` to `end_ns`. In a region, its `lent_periods` are from `next_period` to `period_limit`.
 # The backbone may generate for a `share` of the time, which covers its past generations by `repaid_ns`.
+# The `freed_count` fields are the slots that each shared end has freed during the attempt that ends at `end_ns`.
 GENERATOR: Final = _define_record(
     "period_ns request_count first_credit credit_count version start_ns end_ns birth_ns herald_count next_period "
-    "period_limit repaid_ns",
+    "period_limit repaid_ns first_freed_count second_freed_count",
     float64="log_failure loss_probability share",
 )
 # One try of a remote operation. `version` changes with each try, and `operation_version` with each operation.
