@@ -63,6 +63,8 @@ class RegionalController(Controller[RegionScheduler]):
         self._return_times_ns: dict[int, int] = {}
         self._lent_runs: set[int] = set()
         self._announced_ns = self._unblocked_ns = self._shares_due_ns = 0
+        # An earlier process of the backbone may have scheduled the lent devices until this network time.
+        self._lendable_ns = 0
         self._shares: dict[int, float] = {}
         # By link: the time for which the region has used it, and the share that it needs, as of the last interval.
         self._used_ns, self._needed_shares = np.zeros((2, len(host.testbed.links)))
@@ -92,7 +94,9 @@ class RegionalController(Controller[RegionScheduler]):
             self._set_listed_runs(set())
             self.scheduler.forget_slot_use()
             self.scheduler.clear_periods(self._announced_ns)
-            self._shares = {}
+            self._shares, testbed = {}, self._host.testbed
+            hold_ns = min(testbed.lifetime_ns, testbed.scale_host_duration(BACKBONE_TIMEOUT_NS))
+            self._lendable_ns = self._announced_ns + hold_ns
 
     def add_backbone_part(self, part: BackbonePart) -> None:
         """Its steps wait for the region's next turn, so that one frame to each executor has both."""
@@ -167,7 +171,7 @@ class RegionalController(Controller[RegionScheduler]):
             del self._waiting[number]
             self._lent_runs.add(number)
             self._send_shares()
-            self._send_message(self._backbone, RunReady(number, self.scheduler.time_ns))
+            self._send_message(self._backbone, RunReady(number, max(self.scheduler.time_ns, self._lendable_ns)))
 
     def _set_listed_runs(self, numbers: set[int]) -> None:
         self._listed_runs = numbers
