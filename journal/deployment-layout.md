@@ -108,6 +108,14 @@ In that run every gateway still pinged every node, which I put at 0.07 of each h
 | Relay | 0.27 | 0.35 | 0.45 |
 | Gateway; sampler | 0.29; 0.23 | 0.29; 0.28 | 0.47; 0.4 |
 
+With that fit, `service` got 49 shards instead of 37. In the one-core model a leader then took more CPU time and frames, 0.46 and 1,650 a second against 0.38 and 1,520, because it committed more often.
+The backbone's frames rose from 1,890 to 2,220. The two runs also differ in an hour of other changes. Shards now have a headroom of 1.6. With 1.5, `large` got 7 shards, and one of them 31 peers instead of 24.
+
+## One machine
+
+`doctor` promised 4,400/s on three cores that made 42,000. One machine has no tunnel and cheap frames, and a saturated node sends fewer. One factor now stands for all of that.
+On a busy machine its CPU probe gave 38 to 67 ns within a minute, so a host counts with its slower measurement. Before that rule, two of four estimates were within 17% of the following run, and two were twice too high.
+
 ## Unequal hosts
 
 The hosts' speeds differ by a factor of 2 or more, and one slow controller or shard leader slows every program that it serves. With 60 such nodes on 400 hosts, some are always slow. The inventory now takes a `speed`.

@@ -40,6 +40,17 @@ The processes wake 2,400 times a second, at 150 to 350 us each, so a cluster too
 
 Together I estimate 2 us per operation, or 3%. The first is 5% of the controller, which is the limit on one-core hosts. Its larger frames have not been measured there.
 
+Whole runs do not resolve that. These alternated on 3 cores that also ran the load generator, with 1 shard, 2 workers, 75 programs and windows of 7 s. Cells are us per operation, for seeds 71, 72 and 73.
+"After" also has everyone else's changes of those 90 minutes. 0.6.0 rolled back in every run on so few cores, which inflates its figures.
+
+| | Before | After | 0.6.0 |
+|---|---|---|---|
+| `adjacent` | 88; 67; 64 | 78; 92; 63 | 284; 180; 186 |
+| `mixed` | 156; 68; 84 | 109; 76; 79 | 1,097; 339; 414 |
+| `pinned` | 161; 151; 166 | 170; 151; 162 | 1,072; 1,822; 1,327 |
+
+In the quietest round the ratios are 2.9, 5.2 and 8.2. **The goal for `adjacent` remains missed.**
+
 ## What failed
 
 | Attempt | Result |

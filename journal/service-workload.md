@@ -40,3 +40,20 @@ Against a stub gateway on loopback that completes each program after 0.1 s and s
 
 The first version yielded to the event loop twice for each arrival, so a late process started one job per two iterations, although its timers were punctual. Late jobs now start together for up to 5 ms.
 Full scale needs about 3.3 cores of work, so six to nine processes with a core each. Each took about 185 MiB. No run had that many cores, several hosts, or a cluster on `xlarge`.
+
+## At full scale in the simulator
+With free CPU time, 11 regions, 4 shards and `--scale 1.02`, the devices were offered 394,000 operations/s for 48 s, and served 388,000 at the end. Backlog still grew slowly. `adjacent` then waited 2.5 s at the median and 11 s at p99,
+`pinned` 8 and 25 s, and small programs 0.4 and 0.5 s, all without sampling. One pinned program had waited for 43 s. Pinned runs covered nearly every processor, so nearly all slots were divided with the backbone.
+
+The one-core model gave these means per node, with 37 shards. CPU time is that of the simulating machine, without the network.
+
+| Role | Cores | Frames/s | MB/s |
+|---|---|---|---|
+| Backbone | 0.71 | 1,900 | 26 |
+| Regional controller | 0.57 | 1,300 | 13 |
+| Shard leader; follower | 0.38; 0.04 | 1,500; 140 | 14; 3 |
+| Executor | 0.21 | 1,100 | 8 |
+| Relay | 0.05 | 1,600 | 15 |
+
+A frame takes a real host about 200 us with its tunnel, so the first three rows would each fill one. A pinned program's shard has no relation to its route, so every controller reports to about 20 shards, and the backbone to all.
+Compiling takes 7 ms for a small program and 11 to 35 ms for a large one, and sampling a large one 5 ms on average and 22 ms at most. Neither limits the run.

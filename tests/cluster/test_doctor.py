@@ -5,12 +5,13 @@ from random import Random
 import msgspec
 import pytest
 
+from qlease.cluster.config import Address
 from qlease.cluster.deployment.cost_model import REFERENCE_ITERATION_NS
 from qlease.cluster.deployment.inventory import Host
 from qlease.cluster.deployment.planner import plan_deployment
 from qlease.cluster.diagnostics.doctor import collect_measurements, judge_measurements
 from qlease.cluster.diagnostics.probe import HostMeasurement, Latency
-from qlease.cluster.options import ClusterOptions
+from qlease.cluster.options import ClusterOptions, build_local_config
 from tests.cluster.test_planner import build_hosts, build_plan
 
 
@@ -69,6 +70,15 @@ def test_goodput_follows_the_speed_of_the_cores(config):
     )
     assert slow.estimated_goodput == pytest.approx(2 * slower.estimated_goodput, abs=2) and "CPU" in slow.goodput_limit
     assert slower.estimated_goodput == slower.goodput_by_workload["adjacent"] > slower.goodput_by_workload["service"]
+
+
+def test_estimate_for_one_machine_omits_the_network_of_a_deployment():
+    local = build_local_config(ClusterOptions(), 3)
+    addresses = dict.fromkeys(local.layout.list_node_names(), Address("127.0.0.1", 7400))
+    measurement = build_measurement(1, core_count=3, cpu_iteration_ns=65)
+    report = judge_equal_workers(msgspec.structs.replace(local, addresses=addresses), measurement)
+    # Three such cores made 30,690 a second.
+    assert report.estimated_goodput == pytest.approx(30_690, rel=0.15)
 
 
 def test_one_slow_host_is_the_limit():

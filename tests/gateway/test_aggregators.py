@@ -72,6 +72,13 @@ def test_each_kind_of_read_has_at_most_one_aggregator_per_coordinator(gateway_co
     assert len({gateways.read("gateway-1-c0", request) for request in listings}) == 5
 
 
+def test_only_the_page_has_a_header_that_grows_with_the_gateways(start_gateway):
+    urls = tuple(f"https://gateway-{index}.example.org:7400" for index in range(100))
+    gateway = start_gateway(urls=urls)
+    page, health = (gateway.anonymous.get(path).headers["Content-Security-Policy"] for path in ("/", "/healthz"))
+    assert urls[-1] in page and page.startswith(health) and "example.org" not in health
+
+
 def test_only_gateway_of_a_coordinator_answers_itself():
     gateways = Gateways(1)
     assert all(gateways.read(name, request) == name for name in gateways.nodes for request in READS)

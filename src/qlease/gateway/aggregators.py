@@ -82,7 +82,8 @@ class AggregatorClient:
                     return call.result()
             finally:
                 call.cancel()
-            logger.warning("%s does not answer, and gets no reads for %g s", name, SUSPENSION_S)
+            if self._suspended_until.get(name, -math.inf) <= loop.time():
+                logger.warning("%s does not answer, and gets no reads for %g s", name, SUSPENSION_S)
             self._suspended_until[name] = loop.time() + SUSPENSION_S
         return await self._answer_read(request)
 

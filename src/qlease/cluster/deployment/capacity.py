@@ -7,6 +7,7 @@ import msgspec
 
 from qlease.cluster.config import ClusterConfig, list_replicas
 from qlease.cluster.deployment.cost_model import (
+    LOCAL_EFFICIENCY,
     ONE_HOP_TRAFFIC,
     TRAFFIC_BY_WORKLOAD,
     Traffic,
@@ -85,7 +86,8 @@ def assess_capacity(
 def estimate_goodput(config: ClusterConfig, traffic: Traffic, hosts: Mapping[str, Host]) -> tuple[float, str, str]:
     """Return the peak goodput, what limits it, and the busiest host."""
     node_hosts = {name: address.host for name, address in config.addresses.items()}
-    goodput, host = min(list_host_limits(config.layout, traffic, node_hosts, hosts))
+    efficiency = LOCAL_EFFICIENCY if config.is_local else 1.0
+    goodput, host = min(list_host_limits(config.layout, traffic, node_hosts, hosts, efficiency=efficiency))
     link_goodput = compute_link_goodput(config.layout.testbed, traffic)
     if link_goodput <= goodput:
         return link_goodput, "the links' rate", host

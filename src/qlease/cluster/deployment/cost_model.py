@@ -18,6 +18,8 @@ from qlease.protocol.layout import Layout, get_coordinator, get_role, get_worker
 REFERENCE_ITERATION_NS: Final = 50.0
 # Above this, a host stalls for so long that programs roll back.
 MAX_UTILIZATION: Final = 0.88
+# A core does this many times the work if all nodes share one machine, without a network between them.
+LOCAL_EFFICIENCY: Final = 2.3
 # With this many running programs per link, goodput is half of the links' rate.
 HALF_RATE_PROGRAMS_PER_LINK: Final = 0.33
 # The roles whose work runs in child processes, and so on any number of cores.
@@ -165,15 +167,17 @@ def list_host_limits(
     node_hosts: Mapping[str, str],
     hosts: Mapping[str, Host],
     lost_coordinator: int | None = None,
+    efficiency: float = 1.0,
 ) -> list[HostLimit]:
     """Return the goodput at which each host is full, and each event loop, which cannot use a second core."""
     host_costs, limits = collections.defaultdict(list), []
     for name, cost in estimate_node_costs(layout, traffic, lost_coordinator).items():
         host_costs[node_hosts[name]].append(cost)
         if get_role(name) not in POOLED_ROLES:
-            limits.append(HostLimit(compute_max_goodput([cost], 1), node_hosts[name]))
+            limits.append(HostLimit(compute_max_goodput([cost], efficiency), node_hosts[name]))
     limits += (
-        HostLimit(compute_max_goodput(costs, hosts[host].core_count), host) for host, costs in host_costs.items()
+        HostLimit(compute_max_goodput(costs, hosts[host].core_count * efficiency), host)
+        for host, costs in host_costs.items()
     )
     return [HostLimit(goodput * hosts[host].speed, host) for goodput, host in limits]
 

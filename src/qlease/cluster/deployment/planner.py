@@ -36,6 +36,8 @@ MAX_PORT: Final = 16383
 MAX_POOL_SIZE: Final = 4
 # Hosts permitting, every role is sized for this many times the target: for slow hosts, long routes and failures.
 MAX_HEADROOM: Final = 2
+# A shard with less load commits more often, so more shards hardly relieve a leader, and they load every controller.
+MAX_SHARD_HEADROOM: Final = 1.6
 SIZING_STEP: Final = 0.9
 SIZING_STEP_COUNT: Final = 50
 # The busiest worker's load, relative to the mean.
@@ -111,7 +113,7 @@ class _Planner:
             demand = MAX_HEADROOM * target_goodput * SIZING_STEP**step
             if best is not None and best.goodput >= demand:
                 break
-            layout = self._size_roles(demand)
+            layout = self._size_roles(demand, min(demand, MAX_SHARD_HEADROOM * target_goodput))
             for groups in self._iterate_host_groups(layout, demand):
                 goodput = self._estimate_goodput(layout, self.assign_hosts(layout, groups, demand), demand)
                 if best is None or goodput > best.goodput:
@@ -156,8 +158,8 @@ class _Planner:
         goodput = find_limit(cost_model.list_host_limits(*arguments))
         return goodput + FAILOVER_WEIGHT * (find_limit(cost_model.list_failover_limits(*arguments)) - goodput)
 
-    def _size_roles(self, demand: float) -> Layout:
-        """Return a layout whose every node sustains `demand`."""
+    def _size_roles(self, demand: float, shard_demand: float) -> Layout:
+        """Return a layout whose shards sustain `shard_demand`, and whose other nodes `demand`."""
         spec, options, count = self._spec, self._options, self._coordinator_count
         workers = self._assign_workers(options.worker_count or self._count_workers(demand))
         relay_cost = cost_model.RELAY_COST._replace(
@@ -171,7 +173,7 @@ class _Planner:
             *workers,
             count,
             has_regional_schedulers=options.resolve_regional_schedulers(needs_regions),
-            shard_count=options.shard_count or self._count_nodes(cost_model.LEADER_COST, demand),
+            shard_count=options.shard_count or self._count_nodes(cost_model.LEADER_COST, shard_demand),
             gateway_count=options.gateway_count
             or self._count_nodes(cost_model.GATEWAY_COST, demand / count, pool_size),
             relay_count=options.relay_count or math.ceil(relay_cores / RELAY_UTILIZATION / count),

@@ -137,8 +137,8 @@ def _estimate_goodputs(
     """Return each workload's peak and its cause, by the planner's costs on the measured cores and usable links."""
     speeds = {name: REFERENCE_ITERATION_NS / item.cpu_iteration_ns for name, item in measurements.items()}
     hosts = {host: Host(host, speed=statistics.median(speeds.values())) for host in config.group_nodes_by_host()}
-    # A host with two measurements keeps the faster.
-    for name in sorted(speeds, key=speeds.__getitem__):
+    # A host with two measurements keeps the slower.
+    for name in sorted(speeds, key=speeds.__getitem__, reverse=True):
         host = config.addresses[name].host
         hosts[host] = Host(host, measurements[name].core_count, speed=speeds[name])
     usable_share, estimates = routes.usable_link_count / routes.link_count if routes.link_count else 1, {}
