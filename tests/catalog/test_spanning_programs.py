@@ -5,8 +5,11 @@ from types import NoneType
 
 import pytest
 
+from qlease.model.program import derive_program_id
 from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import SetDrained
+from qlease.protocol.node import Kind
+from qlease.verify.simulation.map_changes import SimulatedOperator
 from tests.catalog.regions import RegionalCluster, build_program
 from tests.verify.tight_deadlines import build_submission, submit_with_tightest_deadline
 
@@ -17,6 +20,24 @@ def test_programs_that_need_the_same_processors_in_any_order_all_finish():
         processors = random.sample([2, 3, 5, 6], random.randint(2, 4))
         cluster.submit(build_program(processors, 0.2), f"user-{index % 5}")
     assert len(cluster.finish_programs()) == 24
+
+
+def test_next_region_finds_a_program_that_the_former_owner_of_its_id_has_created():
+    """Otherwise its admission lapses, and no longer counts toward its user's quota."""
+    cluster = RegionalCluster()
+    simulator = cluster.simulator
+
+    def drop_switch(_, destination, payload):
+        is_dropped = payload[0] == Kind.MAP and destination in cluster.groups[1] and b"switching" in payload
+        return None if is_dropped else payload
+
+    simulator.interceptor = drop_switch
+    SimulatedOperator(cluster).start_change(lambda _: {"shard_count": 2})
+    assert simulator.wait_until(lambda: cluster.layout.shard_count == 2, 10 * SECOND)
+    user = next(user for user in map(str, range(100)) if cluster.layout.get_shard(derive_program_id(user, "0")))
+    job = cluster.submit_now(build_program([2, 3]), user)
+    simulator.interceptor = None
+    assert cluster.run_until_done(2 * SECOND) and (job.shard, job.status.state) == (0, "completed")
 
 
 def test_unpinned_program_that_fits_no_region_runs_across_them():

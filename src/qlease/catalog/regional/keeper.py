@@ -109,9 +109,8 @@ class RegionalKeeper(ProgramKeeper):
             for program in programs
             if program.id not in known_ids
         ]
-        for program in programs if self._layout.former_shard_counts else ():
-            until_s = self.read_time_s() + 2 * self._lapse_s
-            self._followed_until_s.update(dict.fromkeys(self._layout.list_owners(program.id), until_s))
+        for program in programs:
+            self._follow_owners(program.id)
 
         def handle_outcome(outcome: AdmissionOutcome | None) -> None:
             if outcome is not None and outcome.error is not None:
@@ -200,6 +199,11 @@ class RegionalKeeper(ProgramKeeper):
         """The programs of one shard go to few regions, which bounds its connections."""
         return None
 
+    def _follow_owners(self, program_id: str) -> None:
+        if self._layout.former_shard_counts:
+            until_s = self.read_time_s() + 2 * self._lapse_s
+            self._followed_until_s.update(dict.fromkeys(self._layout.list_owners(program_id), until_s))
+
     def _is_current(self, record: CatalogEntry) -> bool:
         """Return whether the program of `record` is in the table, and no other writer has changed it since."""
         return record.program_id in self._proposed and self._proposed[record.program_id].revision == record.revision
@@ -238,6 +242,7 @@ class RegionalKeeper(ProgramKeeper):
                 admission.on_commit()
 
     def _restore_program(self, record: CatalogEntry) -> Steps[None]:
+        self._follow_owners(record.program_id)
         if record.is_sampling:
             self._sampling_ids[record.get_shard(self._layout)].add(record.program_id)
             age_s = self.read_time_s() - record.admitted_at_s
