@@ -18,7 +18,6 @@ from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.scenario import FIRST_MAP_CHANGE_SEED, FIRST_REGIONAL_SEED, run_seed
 from tests.devices.harness import PROTOCOLS
-from tests.expected_failures import expect_failure
 from tests.verify.harness import (
     assert_no_violation,
     build_line_testbed,
@@ -160,14 +159,21 @@ def test_lending_slots_deadlocks_no_route_that_has_claimed_them(protocol, seed):
     assert {job.status.state for job in cluster.jobs} == {"completed"}
 
 
-@expect_failure("admission omits the backbone's round trip to a region", "job.is_done")
-def test_crossing_program_on_a_slow_network_completes_or_is_refused():
-    layout = build_layout(build_line_testbed(6), 5, region_count=2, coordinator_count=1)
-    cluster = SimulatedCluster(layout, latency_ns=50 * MILLISECOND)
-    job = submit_gates(cluster, (0, 5), 1, 20, "crossing", at_ms=3000)
-    cluster.run_until_done(10 * SECOND)
-    assert job.is_done
-    assert "time_scale" in str(job.refusal) if job.refusal else job.status.state == "completed"
+@pytest.mark.parametrize(
+    ("latency_ms", "backbone_delay_ms", "time_scale", "is_refused"),
+    [(20, 0, 1, False), (32, 0, 1, True), (32, 0, 2, False), (1, 100, 1, False), (1, 160, 1, True), (1, 160, 2, False)],
+)
+def test_crossing_program_on_a_slow_network_completes_or_is_refused(
+    latency_ms, backbone_delay_ms, time_scale, is_refused
+):
+    layout = build_layout(build_line_testbed(6, time_scale=time_scale), 5, region_count=2, coordinator_count=1)
+    cluster = SimulatedCluster(layout, latency_ns=latency_ms * MILLISECOND)
+    if backbone_delay_ms:
+        delay_paths(cluster, [BACKBONE], [FIRST_REGION, SECOND_REGION], backbone_delay_ms)
+    crossing, local = (submit_gates(cluster, ends, 1, 20, "researcher", at_ms=3000) for ends in [(0, 5), (0, 1)])
+    assert cluster.run_until_done(15 * SECOND)
+    assert local.status.state == "completed"
+    assert "a time_scale of 2 " in str(crossing.refusal) if is_refused else crossing.status.state == "completed"
 
 
 def test_audit_finds_a_region_that_ignores_the_backbone(monkeypatch, tmp_path):

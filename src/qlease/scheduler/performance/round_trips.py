@@ -11,11 +11,14 @@ from qlease.protocol.ledger_api import WorkerStatus
 
 
 class RoundTrips:
-    """By processor, the round trip of its worker to the controller and to its relays. One that is not measured is 0."""
+    """By processor, the round trips of its worker to its controller and its relays, and of its region to the backbone.
+
+    One that is not measured is 0.
+    """
 
     def __init__(self, testbed: Testbed) -> None:
-        self.values_ns = np.zeros((2, len(testbed.processors)), np.int64)
-        self.controller_ns, self.relays_ns = self.values_ns
+        self.values_ns = np.zeros((3, len(testbed.processors)), np.int64)
+        self.controller_ns, self.relays_ns, self.backbone_ns = self.values_ns
         self.revision = 0
 
     def set_values(self, values_ns: NDArray[np.int64]) -> None:
@@ -29,6 +32,10 @@ class RoundTrips:
         self.controller_ns[:] = [
             _get_round_trip_ns(statuses, *workers) for workers in zip(hosts, layout.processor_controllers, strict=True)
         ]
+        regions_ns = {
+            worker: _get_round_trip_ns(statuses, worker, layout.controller) for worker in layout.regional_controllers
+        }
+        self.backbone_ns[:] = [regions_ns.get(worker, 0) for worker in layout.processor_controllers]
 
 
 def _get_round_trip_ns(statuses: Mapping[int, WorkerStatus], first: int, second: int) -> int:
