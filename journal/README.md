@@ -53,6 +53,8 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [Final states within a second on slow hosts](finality.md)
 - [Final states in time under a slow leader](slow-leaders.md)
 - [Heralds of a lost worker](lost-heralds.md)
+- [Copies before heralds](herald-copies.md)
+- [Final states on starved hosts](starved-hosts.md)
 - [What is stored of a program](stored-programs.md)
 - [The largest program](large-programs.md)
 - [Listings from an index by user](listing-index.md)

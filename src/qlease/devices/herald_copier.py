@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import Final
 
 from qlease.devices.host import DeviceHost
+from qlease.devices.kernel.tables import NEVER_NS
 from qlease.devices.latency import RoundTripEstimator
 from qlease.ledger.finality import compute_timeouts
 from qlease.model.ranges import add_range
@@ -57,7 +58,7 @@ class HeraldCopier:
         self._host = host
         self._environment, self._timeline, self._sessions = host.environment, host.timeline, host.sessions
         self._relays = list_candidates(host.layout, worker)
-        self._timeout_ns = compute_timeouts(host.testbed, host.layout.settings).sweep_ns
+        self._timeout_ns = min(compute_timeouts(host.testbed, host.layout.settings).sweep_ns, NEVER_NS >> 2)
         self._batches: deque[_Batch] = deque()
         self._incarnation = self._sequence = self._sent_ns = self.sent_frame_count = 0
         # By shard, the numbers that are listed or cancelled, and the shards whose set the relays have not been sent.
