@@ -12,6 +12,7 @@ from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.model.testbed import LinkOverride, TestbedSpec, build_grid_links
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.layout_changes import replace_testbed
 from qlease.verify.audit import link_checks
 from qlease.verify.audit.directory_audit import audit_cluster
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
@@ -305,6 +306,13 @@ def test_failure_in_one_region_leaves_the_other_running(worker):
     cluster.start_node(worker)
     rollback_counts = finish_programs(cluster, auditor)
     assert rollback_counts[0] == 0 < min(rollback_counts[1:])
+
+
+def test_regions_end_and_return_with_the_slots_of_a_testbed_update():
+    layout = build_layout(build_line_testbed(130), 7, True)
+    for slot_count, controllers in [(3, ()), (2, ()), (4, (1, 2))]:
+        layout = replace_testbed(layout, build_line_testbed(130, communication_qubits=slot_count))
+        assert layout.regional_controllers == controllers
 
 
 @pytest.mark.parametrize("index", [*range(8), *range(FIRST_MAP_CHANGE_SEED, FIRST_MAP_CHANGE_SEED + 2)])

@@ -5,7 +5,7 @@ from msgspec.structs import asdict, replace
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.model.testbed_updates import has_same_devices, keep_device_numbers
-from qlease.protocol.assignment import assign_devices, can_lend_slots
+from qlease.protocol.assignment import assign_devices, can_lend_slots, choose_region_count
 from qlease.protocol.layout import Layout
 from qlease.protocol.layout_history import MUTABLE_SETTINGS
 from qlease.protocol.versions import check_protocol_version
@@ -43,9 +43,11 @@ def replace_testbed(layout: Layout, declared: TestbedSpec) -> Layout:
         raise InvalidInputError(f"time_scale stays {layout.testbed.time_scale:g}, because every timeout follows it")
     testbed, version = keep_device_numbers(layout.testbed, declared), layout.testbed_version + 1
     counts = (len(layout.processor_workers), len(layout.link_workers))
-    has_too_few_slots = layout.regional_controllers and not can_lend_slots(Testbed(testbed))
-    if (testbed.processor_count, len(testbed.links)) != counts or has_too_few_slots:
-        processor_workers, link_workers = assign_devices(Testbed(testbed), layout.worker_count)
+    old, new = Testbed(layout.testbed), Testbed(testbed)
+    loses_regions = layout.regional_controllers and not can_lend_slots(new)
+    gains_regions = not can_lend_slots(old) and choose_region_count(new, layout.worker_count) > 1
+    if (testbed.processor_count, len(testbed.links)) != counts or loses_regions or gains_regions:
+        processor_workers, link_workers = assign_devices(new, layout.worker_count)
         layout = replace(layout, processor_workers=processor_workers, link_workers=link_workers)
     return replace(
         layout,
