@@ -158,6 +158,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [Checking the changes since 0.1.0](upgrade-check.md)
 - [An independent check of declared time and Pauli frames](independent-device-check.md)
 - [An independent check of the kernel](independent-kernel-check.md)
+- [An independent check of regions](independent-region-check.md)
 - [An independent check of start-up, backup and forced recovery](independent-recovery-check.md)
 - [Independent review of 0.5.0](independent-review.md)
 - [An independent trial of 0.4.0](independent-trial.md)
