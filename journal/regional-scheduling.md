@@ -40,9 +40,14 @@ Planning on followers is deleted. Without regional schedulers a leader now susta
 - I first made a waiting guest immune to preemption, against starvation. One user could then hold a region's data qubits for as long as another region's queue took.
   The existing rule suffices: a run that is preempted before a commit may take twice as long next time. Its timeout travels in the record.
 - Only the first region checked its queue. It passes a program on at once, so a flood through an idle or drained region filled another's queue without bound. The log now checks the others.
+- With the followers' planning I also deleted their warm connections. A new leader of 37 shards then lost its term three times while it connected, and admitted nothing for 3.5 s.
+  With them, and without probing every replica, the model loses 0.2 s of work when the leader's coordinator fails at 1,000 programs/s.
 - Devices in service came with the leader's tick, so a program could start on a processor 350 ms after its drain was acknowledged. They are now in every update.
 
 With the real devices and ledger in the simulator, on a 12 x 12 grid with three regions, `mixed` gave the same goodput and waits with one scheduler and with three: 51,680 and 51,644 operations/s at 55% load,
 and 61,581 and 61,152 under a flood, in which light users' median turnaround was 2.5 and 2.3 s. `python -m tests.verify.deadline_mixes 0 80 3 3` met all 174 admitted deadlines, with a crash of each leader and of a scheduler.
+
+1,270 fault seeds from 5,000,000,000 found no violation in the final design, nor did one chaos run on real processes. On `reference`, whose leader still schedules,
+the leader's CPU time rose by 2 to 4% in four side-by-side runs.
 
 The figures are in [the manual](../docs/regional-scheduling.md#capacity). One process ran all schedulers, so their caches competed, and the larger testbed's figures are the more pessimistic.
