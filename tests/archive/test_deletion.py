@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from qlease.ledger.archive.archiver import SWEEP_DELAY_S
+from qlease.ledger.archive.fetcher import Fetcher
 from qlease.ledger.state.commands import UpdateArchive, encode_command
 from qlease.ledger.state.losses import build_lost_program
 from qlease.ledger.state.records import RowWrite
@@ -147,6 +148,23 @@ def test_restored_disks_read_a_bundle_that_was_rewritten_after_their_backup(clus
     assert_is_deleted(cluster, deleted)
     call_shard(cluster, api.DeleteProgram(kept.id, None))
     wait_until(cluster, lambda: not harness.read_pack_contents(cluster))
+
+
+def test_listing_during_a_rewrite_omits_the_deleted_program(cluster, monkeypatch):
+    deleted, kept = close_programs(cluster, ["researcher"] * 2)
+    archive_programs(cluster)
+    assert harness.list_ids(cluster) == [kept.id, deleted.id]
+    compute_values = Fetcher.compute_values
+
+    async def compute_values_slowly(fetcher, runner, computations):
+        values = await compute_values(fetcher, runner, computations)
+        await runner.sleep(2 * SECOND)
+        return values
+
+    monkeypatch.setattr(Fetcher, "compute_values", compute_values_slowly)
+    call_shard(cluster, api.DeleteProgram(deleted.id, None))
+    assert harness.list_ids(cluster) == [kept.id]
+    assert not is_in_store(cluster, deleted)
 
 
 def test_copy_of_disks_from_during_an_upload_deletes_no_object_of_the_original(cluster):

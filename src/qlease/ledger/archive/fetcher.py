@@ -81,9 +81,10 @@ class Fetcher:
         for exponent in itertools.count():
             group = list(itertools.islice(periods, min(2**exponent, MAX_RUNNING_FETCHES)))
             pairs = [(period.number, bundle) for period in group for bundle in period.bundles if bundle.program_count]
+            # A rewrite during the fetch removes the erasures that apply to these bundles.
+            erased_ids = set[str]().union(*(reader.rows.list_erased_ids(period.number) for period in group))
             manifests = await self.compute_values(runner, [partial(reader.load_manifest, item) for _, item in pairs])
             for (number, bundle), manifest in zip(pairs, manifests, strict=True):
-                erased_ids = reader.rows.list_erased_ids(number)
                 locations += [
                     (entry.submitted_us, partial(reader.load_program, number, bundle, program_id))
                     for program_id, entry in manifest.programs.items()
