@@ -157,6 +157,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [Bugs found by the simulator and by chaos runs](bugs-found.md)
 - [Checking the changes since 0.1.0](upgrade-check.md)
 - [An independent check of declared time and Pauli frames](independent-device-check.md)
+- [An independent check of changes to a running cluster](independent-change-check.md)
 - [An independent check of the kernel](independent-kernel-check.md)
 - [An independent check of regions](independent-region-check.md)
 - [An independent check of start-up, backup and forced recovery](independent-recovery-check.md)

@@ -11,6 +11,7 @@ It listed what the manual promises of them, recorded clients, and compared the t
 | After `testbed update`, running programs kept placements that no longer worked. One stalled on a processor that could not swap until it failed, and another used data qubits that were gone. | Random updates of any key. The existing seeds only ever improve the devices. | Fixed: a restored placement is checked, with its purification rounds |
 | A worker that died within a second of a change moved after 11 s, where 1.5 or 5 s are promised. Each layout reset the uptime that ends the grace of a first start. | Gaps in a followed result stream | Fixed. The longest of 51 gaps is now 2.9 s, and 1.2 s with a spare |
 | While shards were added, a region did not follow the former owner of an ID that another region had admitted. The admission lapsed, so the program waited 4 s and its user passed `max_active_programs`. | One of 315 seeds | Fixed |
+| A listing showed an archived program up to 0.7 s after its deletion was acknowledged. It combined the manifest from before a rewrite with the erasures from after it. | Two listings of the last real run | Fixed: both are read in one step |
 | A finished program's estimate still counted toward `max_stored_mib`. After a change of workers that refused a user for 265 s. | A recorded client never finished | Fixed |
 | A minimum fidelity was refused if the best links led through a processor with too few slots for the rounds, although another route had them. | The test of the second row | Fixed |
 | A program that arrives just after an update that raises `pair_lifetime_ms` runs with the longer lifetime. The shard rejects those results, so it took 40 s and 42 rollbacks instead of 0.7 s. The traces break P2. | Reading the check, which precedes the switch by about 0.1 s | Fixed: each run has its own lifetime. The shard's timeouts still follow the longer one, so a paused controller makes that program's pairs final late. That is an expected failure |
@@ -28,8 +29,8 @@ resubmits, lists and deletes programs and batches, and exhausts both quotas.
 | Changes | Coordinators, shards, workers, relays, gateways, regional schedulers, settings, the testbed, a rolling upgrade, an abort, `remove-host`, repair, and `--lost` after a power failure |
 | Faults | A host is killed, rebooted, paused, stuttering, or cut off wholly, one way or in part, or returns with an empty or an old disk and map. A leader is killed. Every host is killed or loses power. The store pauses |
 
-Eleven runs on successive commits had 121 turns and 116 faults, at a `time_scale` of 2 or 3. They checked 2,783 programs with 495,330 results, and 129,674 requests of the second recorder.
-No program failed, no answer was wrong, and nothing that was acknowledged was lost or returned after its deletion. One run had two regions with their schedulers, and one had 100 MiB in its shard, so that transfers took seconds.
+Twelve runs on successive commits had 137 turns and 132 faults, the last at a `time_scale` of 1 and the others at 2 or 3. They checked 3,012 programs with 536,501 results, and 144,570 requests of the second recorder.
+No program failed, no answer was wrong, and nothing that was acknowledged was lost. Only those two listings showed a deleted program. One run had two regions with their schedulers, and one had 100 MiB in its shard, so that transfers took seconds.
 Two runs reported late pairs by [a mistake of the campaign](#wrong-guesses), and one timed out on the blocked quota. None of the three was repeated.
 
 A separate script took a cluster of 0.6.0 through the upgrade, three and four shards, the archive, a testbed update, five and three coordinators, a rolling restart, the loss of `cluster-map`
