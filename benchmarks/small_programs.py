@@ -25,6 +25,8 @@ from qlease.model.settings import Settings
 ROLES = ("gateway", "compiler", "catalog", "ledger", "worker", "relay", "sampler")
 IDLE_PAUSE_S = 0.05
 WARM_UP_S = 4
+# The cluster batches as if loaded for a while after a load.
+SETTLING_S = 3
 
 
 def format_circuit(qubit_count: int, gates: list[str]) -> str:
@@ -111,6 +113,7 @@ def main() -> None:
         print(f"| Circuits | Idle wait: median, p90, physical | Programs/s | CPU ms | {' | '.join(ROLES)} |")
         print("|---" * (4 + len(ROLES)) + "|")
         for name in arguments.family or FAMILIES:
+            time.sleep(min(SETTLING_S, duration_s))
             rows = measure_waits_s(client, FAMILIES[name], random, duration_s, IDLE_PAUSE_S)
             waits_s, physical_times_s = map(sorted, zip(*rows, strict=True))
             times_s = (statistics.median(waits_s), waits_s[len(rows) * 9 // 10], statistics.median(physical_times_s))

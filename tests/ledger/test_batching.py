@@ -79,7 +79,7 @@ def test_slow_commits_and_many_workers_lengthen_the_batches_up_to_a_limit():
     assert idle < choose_pacing(1, 2, 10 * MILLISECOND) < choose_pacing(1, 90, MILLISECOND)
     assert compute_run_weight(50, MILLISECOND) < 1 / 3 < compute_run_weight(50, 7 * MILLISECOND)
     assert compute_run_weight(50, SECOND) == compute_run_weight(2000, MILLISECOND) == 1
-    assert idle == choose_pacing(1, 2, MILLISECOND, 60) < choose_pacing(1, 2, MILLISECOND, 200)
+    assert idle == choose_pacing(1, 2, MILLISECOND, 15) < choose_pacing(1, 2, MILLISECOND, 50)
     assert choose_pacing(1000, 1000, SECOND).report_interval_ns == MAX_REPORT_INTERVAL_NS
 
 

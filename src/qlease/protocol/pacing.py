@@ -28,10 +28,11 @@ FULL_RUN_OPERATION_COUNT: Final = 1024
 # A leader gets at most one report in this time, unless that would exceed the longest interval.
 INTERVAL_PER_WORKER_NS: Final = MILLISECOND
 MIN_ENTRY_INTERVAL_NS: Final = 2 * MILLISECOND
-# A small program has three commands and few live runs. So each program in a shard's memory, beyond those of one
+# A small program has three commands and few live runs. So each program of the last window, beyond those of one
 # optimizer's loop, lengthens the time between entries up to a limit; see journal/idle-wait.md.
-IDLE_PROGRAM_COUNT: Final = 64
-ENTRY_INTERVAL_PER_PROGRAM_NS: Final = MILLISECOND // 8
+RATE_WINDOW_NS: Final = 500 * MILLISECOND
+IDLE_PROGRAM_COUNT: Final = 20
+ENTRY_INTERVAL_PER_PROGRAM_NS: Final = MILLISECOND // 2
 MAX_RATE_INTERVAL_NS: Final = 16 * MILLISECOND
 REPORTS_PER_RENEWAL: Final = 3
 MIN_RENEWAL_INTERVAL_NS: Final = 100 * MILLISECOND
@@ -78,7 +79,7 @@ def compute_run_weight(operation_count: int, commit_latency_ns: int) -> float:
 def choose_pacing(run_count: float, worker_count: int, commit_latency_ns: int, program_count: int = 0) -> ShardPacing:
     """Return the pacing of a shard with these live runs and leased workers, and this measured latency of a batch.
 
-    `program_count` includes the programs that finished in the last seconds, so it follows the rate of small ones.
+    `program_count` programs were created in the last `RATE_WINDOW_NS`.
     """
     interval_ns = max(
         MIN_REPORT_INTERVAL_NS,

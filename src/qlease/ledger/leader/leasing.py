@@ -8,6 +8,8 @@ After a forced recovery or a restore, a running worker may have seen entries tha
 whose numbers it will assign again. Its heartbeat shows that. Such an incarnation is ignored, and told to start again.
 """
 
+from itertools import takewhile
+
 import msgspec
 
 from qlease.ledger.finality import CATCH_UP_NS, compute_timeouts
@@ -26,7 +28,12 @@ from qlease.protocol.herald_copies import HeraldStore, count_leading_heralds
 from qlease.protocol.layout import get_worker_name
 from qlease.protocol.ledger_api import WorkerStatus
 from qlease.protocol.node import Environment, Kind, encode_generation, encode_payload
-from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns, compute_run_weight
+from qlease.protocol.pacing import (
+    MAX_REPORT_INTERVAL_NS,
+    RATE_WINDOW_NS,
+    compute_renewal_interval_ns,
+    compute_run_weight,
+)
 from qlease.protocol.report_codec import ReportHeader, read_report_header
 from qlease.protocol.reports import Grant, Heartbeat, LeaderTerm, PieceRequest
 from qlease.raft.replica import Replica
@@ -226,7 +233,9 @@ class LeaseService:
         deadlines = ((item.record.submitted_us, item.compiled.demand.deadline_s) for item in programs)
         is_urgent = any(time_s is not None and start_us + 1e6 * time_s < horizon_us for start_us, time_s in deadlines)
         weights = (compute_run_weight(program.progress.total_count, self.batcher.latency_ns) for program in programs)
-        run_count, program_count = (0, 0) if is_urgent else (sum(weights), len(self._state.programs))
+        oldest_us = self._state.record.time_us - RATE_WINDOW_NS // 1000
+        recent = takewhile(lambda item: item.record.submitted_us > oldest_us, reversed(self._state.programs.values()))
+        run_count, program_count = (0, 0) if is_urgent else (sum(weights), len(list(recent)))
         self.batcher.update_pacing(run_count, len(self._programs_by_worker), program_count)
 
     def _get_batch_due_ns(self) -> int:
