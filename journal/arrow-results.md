@@ -61,3 +61,14 @@ Pairs are available as Arrow too.
 
 The target is narrowly missed for all columns. I did not try omitting columns that are all null, or `ArrowDtype` columns, which would change the frames.
 A program with mostly remote operations was not measured at this size.
+
+## Two more attempts
+
+On 4 cores of a busy machine, two million rows took 0.83 to 1.36 s, and 1.8 s as the first read of a gateway. The stream takes 0.65 s, and the conversion the rest. Half of the client's time is first writes to 850 MiB.
+
+| Attempt | Seconds | Verdict |
+|---|---|---|
+| Convert pieces of 65,536 rows into the final arrays while they arrive | 1.0 to 2.2, in 650 MiB | The threads contend for the interpreter |
+| Convert the list columns in three threads | 0.83 to 1.22, against 0.91 to 1.11 | No gain, and more memory |
+
+With 30% remote operations they took 1.6 and 3.0 s. The 600,000 arrays of pair IDs alone take 0.5 s.

@@ -62,6 +62,20 @@ could have on their gateway. With Bell circuits, 32 runs gave the shard its long
 
 With 16 clients, the last step alone gave 107 and 71 programs/s instead of 94 and 64.
 
+Small programs count fully where a commit takes several milliseconds, because a one-core leader's frames are its limit. Lengthening the interval by a commit's latency for *every* run
+cost the one-core model 11% of its one-hop goodput, so I dropped that.
+
+## CPU time
+
+The goal was a third of 0.6.0's. At the end it was 0.85 for Bell and 0.45 for 20 to 100 operations ([figures](../docs/performance.md#small-programs)), so it is missed.
+Every role's profile is flat, and a log entry costs five replicas about 2.2 ms whatever it holds.
+
+- Bell had reached 18 ms, or 0.6, before leaders got real-time priority on four cores. With that switched off again it was 18.7 and 18.3 ms at 135 and 133 programs/s, against 24 to 28 ms at about 100.
+  The priority [keeps pairs final in time](starved-hosts.md), so it stays. Such a leader reads each request at once, so few share an entry, and the clients get less of the cores.
+- The time between entries now grows with the rate of new programs. In two pairs of runs that gave 26.9 and 21.0 ms instead of 28.1 and 30.4, which is near the noise.
+  My first version counted the programs in memory, and so added 20 ms to each wait for 2 s after a burst.
+- A four times longer batch interval in the catalog gained nothing.
+
 ## What the new timing exposed
 
 - A worker kept the bits of an unknown run for ever. After a forced recovery reused the run's number, it gave them to another program. They now expire after a lease's duration.
