@@ -22,7 +22,7 @@ I logged the CPU time, the wait for a core and the stack of every step of over 1
 | **Real-time, below the workers** | Under 100 in both | 51; 20 | 0 of 751,485 |
 | Real-time, above the workers | 116 | 30 | |
 
-Above the workers, a follower stalled for 715 ms and goodput was the lowest, so I chose the middle row. It applied only from eight cores on, and now whenever the leaders leave one core. A user who may not
+A last trial of the chosen row, audited with its traces, had no late pair of 603,857. Above the workers, a follower stalled for 715 ms and goodput was the lowest, so I chose the middle row. It applied only from eight cores on, and now whenever the leaders leave one core. A user who may not
 use real-time priority still has the first row. So does a deployment, whose leader may share its one core with a follower that another shard needs.
 
 ## Half of the CPU time, simulated

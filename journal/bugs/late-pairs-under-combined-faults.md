@@ -51,3 +51,6 @@ Each script of `test_combined_faults.py` failed in the same way with eight simul
 follower drops an estimate from another such term. That steps no estimate back within one origin, which was my worry above.
 
 The election after a slow disk was no matter of timers. The disk granted the pre-votes of three waiting candidates at once, who split the vote twice. It now answers only the best.
+
+Of 1,462 later seeds, only 100950048 failed, and only by its timestamps. Every replica restarted for 7 ms, between two samples of the simulator's outage monitor, and log time stepped 1.65 s forward to their wall clocks.
+The pairs were final about 0.1 s after their heralds. The monitor is not changed. Seed 1002000321 has an election while half of all messages take up to 400 ms, and pairs of 1.19 s.
