@@ -44,6 +44,7 @@ Full scale needs about 3.3 cores of work, so six to nine processes with a core e
 ## At full scale in the simulator
 With free CPU time, 11 regions, 4 shards and `--scale 1.02`, the devices were offered 394,000 operations/s for 48 s, and served 388,000 at the end. Backlog still grew slowly. `adjacent` then waited 2.5 s at the median and 11 s at p99,
 `pinned` 8 and 25 s, and small programs 0.4 and 0.5 s, all without sampling. One pinned program had waited for 43 s. Pinned runs covered nearly every processor, so nearly all slots were divided with the backbone.
+Once regions could use the backbone's idle slots, the same arrivals gave 385,000/s instead of 370,000 in seconds 21 to 25, with 239 open `adjacent` programs instead of 352, and 234 `pinned` ones instead of 251.
 
 The one-core model gave these means per node, with 37 shards. CPU time is that of the simulating machine, without the network.
 
