@@ -32,6 +32,7 @@ resubmits, lists and deletes programs and batches, and exhausts both quotas.
 Twelve runs on successive commits had 137 turns and 132 faults, the last at a `time_scale` of 1 and the others at 2 or 3. They checked 3,012 programs with 536,501 results, and 144,570 requests of the second recorder.
 No program failed, no answer was wrong, and nothing that was acknowledged was lost. Only those two listings showed a deleted program. One run had two regions with their schedulers, and one had 100 MiB in its shard, so that transfers took seconds.
 Two runs reported late pairs by [a mistake of the campaign](#wrong-guesses), and one timed out on the blocked quota. None of the three was repeated.
+A thirteenth run, after every fix, had two regions, a `time_scale` of 1, 13 turns and 170 programs. It was clean.
 
 A separate script took a cluster of 0.6.0 through the upgrade, three and four shards, the archive, a testbed update, five and three coordinators, a rolling restart, the loss of `cluster-map`
 and two restores. Its 45 programs and batches, their keys and their deletions read the same after each step. Counts, estimates and records followed each of four testbed updates on every gateway.
