@@ -167,7 +167,7 @@ def submit_while_lifetime_rises(**options):
     return cluster, auditor, submit_mirror_program(cluster, (0, 3), gate_count=10, **options)
 
 
-@expect_failure("a shard's timeouts follow the lifetime of its devices' version", "assert not late_pairs")
+@expect_failure("a shard's timeouts follow the lifetime of its devices' version", "assert not violations")
 def test_program_that_arrives_while_the_lifetime_rises_has_final_pairs_in_its_own_time():
     cluster, auditor, job = submit_while_lifetime_rises(executions=10)
     assert cluster.simulator.wait_until(lambda: cluster.layout.testbed_version == 2, TIMEOUT_NS)
@@ -176,8 +176,7 @@ def test_program_that_arrives_while_the_lifetime_rises_has_final_pairs_in_its_ow
     cluster.simulator.pause_node("worker-0", 3 * SECOND)
     violations = auditor.audit_after_recovery().omit_explained_violations().violations
     assert {item.promise for item in violations} <= {"P5"}
-    late_pairs = [item for item in violations if "was live for" in item.message]
-    assert not late_pairs
+    assert not violations
 
 
 def test_program_that_arrives_while_the_lifetime_rises_uses_no_pair_beyond_its_own():
