@@ -91,3 +91,8 @@ The smallest testbed with regions is `large`, which needs about 100 hosts at its
 The regions were not the limit, and no region gave up on the backbone. The hosts lost up to 55% of their time to the hypervisor. A shard's leader took 0.8 of its host at 7,500 operations/s, with 2,700 packets/s,
 and most rollbacks came from a leader that found all of its workers late at once. Under overload a controller then resent copies of heralds at 42 MB/s, fell silent, and was moved.
 A regional controller took 0.65 of its host at 18,000 operations/s and 50 programs/s, and the backbone 0.5. Most of both is per shard and per turn.
+
+The next questions, again on `large` but with its share of 400 hosts, which is 125:
+
+4. With regional schedulers, slower pacing on slow hosts and bounded copies, does `service` hold its full rate per processor?
+5. Does storing the heralds before the steps leave cause rollbacks where relays stall?
