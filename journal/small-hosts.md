@@ -45,3 +45,7 @@ Shares of a core at 66,000 operations/s with 3 shards. Tunnels add 0.1 to 0.3 pe
 | Shard follower | 0.10 to 0.17 |
 | Each of 5 relays; gateways; samplers | 0.1; 0.3; 0.11 |
 | Catalog leader; follower | 0.32; 0.06 |
+
+## With backpressure, stored heralds and the refitted planner
+
+5. Do those changes keep the waits of `mixed`, and end the rollbacks of `adjacent` near its peak, in the planner's own plan for 24 hosts?
