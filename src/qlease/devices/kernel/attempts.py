@@ -234,7 +234,8 @@ def _swap_halves(tables: Tables, index: int, position: int) -> None:
 def _release_halves(tables: Tables, index: int, position: int, time_ns: int) -> None:
     """Free the claim of one processor, and the slots of the halves that it has, at `time_ns`."""
     hop_count, stop, counters = tables.attempts[index].hop_count, tables.hops[index, position], tables.counters[0]
-    stop.is_released, half_count = 1, 0
+    tables.processors[stop.processor].swap_claim_count -= stop.has_swap_claim
+    stop.is_released, stop.has_swap_claim, half_count = 1, 0, 0
     for hop_index in range(max(position - 1, 0), min(position + 1, hop_count)):
         hop = tables.hops[index, hop_index]
         half_count += hop.state == HERALDED

@@ -4,9 +4,14 @@ A booking claims a slot for each half that may wait at a processor, and one slot
 never wait for slots in a cycle. The attempts between two parts book in order of their deadlines, and hold nothing until
 then. Their queue waits for one resource that blocks its head.
 
+An end without purification needs no slot beyond its claim. Where two controllers share a processor, and so each has few
+slots, such ends may therefore claim the last one too, as long as no other booking needs it.
+
 Shorter routes could keep some resource of a long one full for ever. So an attempt that a much later one has overtaken
 is *overdue*, and may exceed each limit by one booking. That blocks all others, and it starts when its slots are free.
 """
+
+from typing import Final
 
 from qlease.devices.kernel.heap import delete_root, insert_node, push_task
 from qlease.devices.kernel.hop_claims import begin_claim, claim_stop, find_claim_blocker
@@ -42,6 +47,9 @@ from qlease.devices.kernel.tables import (
     Record,
     Tables,
 )
+
+# In place of the number of slots that a booking needs: one, for an end without purification.
+_END_SLOT: Final = 0
 
 
 @jit
@@ -166,6 +174,8 @@ def _find_blocker(tables: Tables, attempt: Record, route: Record, max_count: int
     for position in range(route.hop_count + 1):
         stop = tables.stops[first_stop + position]
         slot_count = count_claimed_slots(tables.processors[stop.processor], route, position) if will_purify else 1
+        if not _needs_spare_slot(route, position):
+            slot_count = _END_SLOT
         if position < route.hop_count and _is_link_blocked(tables, stop.link, attempt.deadline_ns):
             count, blocker = count + 1, stop.link
         elif _is_processor_blocked(tables, stop.processor, attempt.deadline_ns, slot_count):
@@ -173,6 +183,17 @@ def _find_blocker(tables: Tables, attempt: Record, route: Record, max_count: int
         if count >= max_count:
             break
     return count, blocker, blocker_slot_count
+
+
+@jit
+def _needs_spare_slot(route: Record, position: int) -> bool:
+    return bool(route.round_count > 0 or 0 < position < route.hop_count)
+
+
+@jit
+def _get_claim_limit(tables: Tables, processor: Record, is_end: bool) -> int:
+    is_shared = tables.counters[0].is_backbone != 0 or processor.backbone_slot_count > 0
+    return int(processor.claim_limit + (is_end and is_shared and processor.swap_claim_count == 0))
 
 
 @jit
@@ -201,8 +222,8 @@ def _is_link_blocked(tables: Tables, index: int, deadline_ns: int) -> bool:
 def _is_processor_blocked(tables: Tables, index: int, deadline_ns: int, slot_count: int) -> bool:
     """Bookings get slots first. So they wait while a one-hop request with an earlier deadline has none."""
     processor = tables.processors[index]
-    needed_count = 0 if _is_overdue(tables, processor, deadline_ns) else min(slot_count, processor.claim_limit)
-    if processor.claimed_count + needed_count > processor.claim_limit:
+    needed_count = 0 if _is_overdue(tables, processor, deadline_ns) else min(max(slot_count, 1), processor.claim_limit)
+    if processor.claimed_count + needed_count > _get_claim_limit(tables, processor, slot_count == _END_SLOT):
         return True
     for port in range(processor.first_port, processor.first_port + processor.port_count):
         if tables.links[tables.ports[port]].lent_count == 0 and _has_earlier_request(
@@ -220,6 +241,8 @@ def _book_route(tables: Tables, index: int) -> None:
         processor = tables.processors[hop.processor]
         hop.is_claimed = count_claimed_slots(processor, attempt, position)
         processor.claimed_count += hop.is_claimed
+        hop.has_swap_claim = _needs_spare_slot(attempt, position)
+        processor.swap_claim_count += hop.has_swap_claim
         processor.booked_deadline_ns = attempt.deadline_ns
         if position < attempt.hop_count:
             link = tables.links[hop.link]
@@ -233,7 +256,8 @@ def _book_route(tables: Tables, index: int) -> None:
 def _has_room_to_start(tables: Tables, index: int, position: int) -> bool:
     hop = tables.hops[index, position]
     processor = tables.processors[hop.processor]
-    return bool(processor.active_count + min(hop.is_claimed, processor.claim_limit) <= processor.claim_limit)
+    limit = _get_claim_limit(tables, processor, hop.has_swap_claim == 0)
+    return bool(processor.active_count + min(hop.is_claimed, processor.claim_limit) <= limit)
 
 
 @jit

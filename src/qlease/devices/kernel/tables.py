@@ -103,10 +103,12 @@ RUN: Final = _define_record(
 
 # `claimed_count` attempts of several hops have a claim, and `active_count` of those have started. `free_count` slots
 # are neither lent to a link nor full. `claimants` has the claims that `wound-wait` may abort.
+# `swap_claim_count` bookings will need a slot beyond their claim.
 # `slot_loans` explains the fields from `is_divided` to `last_bucket`.
 PROCESSOR: Final = _define_record(
     "worker slot_count free_count claim_limit claimed_count active_count booked_deadline_ns measurement_ns delay_ns "
-    "is_divided backbone_slot_count shared_until_ns last_bucket first_port port_count waiters claimants",
+    "is_divided backbone_slot_count shared_until_ns last_bucket first_port port_count waiters claimants "
+    "swap_claim_count",
     float64="swap_probability",
 )
 # What the scheduler knows of a link. It has ordered `demand_count` pairs and lent `lent_count` slots of each end, until
@@ -138,7 +140,7 @@ ATTEMPT: Final = _define_record(
 # With purification, `is_claimed` and `is_active` count slots, and `is_booked` counts as that many bookings.
 HOP: Final = _define_record(
     "offset_ns start_ns birth_ns pause_ns processor link state sequence request is_claimed is_active is_booked "
-    "is_released"
+    "is_released has_swap_claim"
 )
 PLANNED: Final = 0
 ORDERED: Final = 1
