@@ -68,7 +68,8 @@ The same workload with another seed, for 24 s, without the first third:
 The backbone sends each processor's peak use per millisecond. A peak per turn of 25 ms would have been three of four slots nearly always. I had first thought that credits must be revoked, but the rule that shares the links
 serves here too: ignore the success, and draw again. A half that can wait for a lifetime still needs one of the region's own slots, so no announcement has to reach that far.
 
-Crossing routes remain limited to three bookings at each end, which is about 330 operations/s. An end needs no spare slot, so a fourth would be sound there, but a route that swaps at that processor could then starve.
+A crossing route was still limited to three bookings at each end, which is 330 operations/s over six hops and less than `service` offers to its busiest pairs. An end needs no spare slot, so it may now take a fourth
+while no booking swaps there: 1,666 operations instead of 1,306 in the first 4 s. One controller has seven. The next step would be a larger loan at the ends, which a region must be able to recall for a purifying program.
 
 ## On one-core hosts
 

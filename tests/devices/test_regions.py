@@ -284,12 +284,13 @@ def test_local_program_continues_without_the_backbone(fault):
     assert min(second - first for first, second in pairwise(births_ns)) >= 2 * MILLISECOND
 
 
-def test_restarted_backbone_waits_for_the_slots_that_its_last_process_has_scheduled():
+@pytest.mark.parametrize("interval_ms", [390, 410, 430])
+def test_restarted_backbone_waits_for_the_slots_that_its_last_process_has_scheduled(interval_ms):
     cluster, auditor = create_regions(communication_qubits=4, link_delay_us=1500, **CERTAIN_LINKS)
     for ends in [(0, 1), (1, 2), (0, 3), (1, 4)]:
         submit_bulk_program(cluster, ends, executions=4)
     for index in range(8):
-        cluster.run_until((600 + 410 * index) * MILLISECOND)
+        cluster.run_until((600 + interval_ms * index) * MILLISECOND)
         cluster.crash_node(BACKBONE)
         cluster.start_node(BACKBONE)
     assert finish_programs(cluster, auditor)[:2] == [0, 0]

@@ -49,6 +49,7 @@ class RegionScheduler(Scheduler):
         self._memory.tables.processors["is_divided"] = [
             _has_unequal_links([testbed.links[link] for link in links.values()]) for links in testbed.neighbors
         ]
+        self._min_known_bucket = 0
 
     def add_periods(self, rows: Records) -> None:
         """Take `PERIOD_ROW` records, in the order in which the backbone has announced them."""
@@ -73,10 +74,13 @@ class RegionScheduler(Scheduler):
         self._memory.tables.slot_use[np.ix_(processors, np.arange(first_bucket, limit) % BUCKET_COUNT)] = counts
         is_contiguous = first_bucket == counters["known_bucket_limit"]
         known_bucket = counters["first_known_bucket"] if is_contiguous else first_bucket
-        counters["first_known_bucket"], counters["known_bucket_limit"] = max(known_bucket, limit - BUCKET_COUNT), limit
+        counters["first_known_bucket"] = max(known_bucket, limit - BUCKET_COUNT, self._min_known_bucket)
+        counters["known_bucket_limit"] = limit
 
-    def forget_slot_use(self) -> None:
+    def forget_slot_use(self, time_ns: int) -> None:
+        """A new backbone knows nothing of the slots that its predecessor uses until `time_ns`."""
         self._counters["known_bucket_limit"] = 0
+        self._min_known_bucket = (time_ns >> int(self._counters["bucket_shift"])) + 1
 
     def set_backbone_slots(self, processor: int, slot_count: int) -> None:
         """New claims leave `slot_count` slots at once, and the backbone may use them when the earlier ones do too."""

@@ -92,11 +92,11 @@ class RegionalController(Controller[RegionScheduler]):
         if worker == self._backbone:
             self._fault_lent_runs()
             self._set_listed_runs(set())
-            self.scheduler.forget_slot_use()
             self.scheduler.clear_periods(self._announced_ns)
             self._shares, testbed = {}, self._host.testbed
             hold_ns = min(testbed.lifetime_ns, testbed.scale_host_duration(BACKBONE_TIMEOUT_NS))
             self._lendable_ns = self._announced_ns + hold_ns
+            self.scheduler.forget_slot_use(self._lendable_ns)
 
     def add_backbone_part(self, part: BackbonePart) -> None:
         """Its steps wait for the region's next turn, so that one frame to each executor has both."""
