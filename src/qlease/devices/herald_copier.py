@@ -19,8 +19,8 @@ from qlease.protocol.herald_copies import (
     HeraldReceipt,
     HeraldStore,
     count_leading_heralds,
+    encode_batch,
 )
-from qlease.protocol.node import Kind, encode_payload
 from qlease.protocol.quorum import count_majority
 from qlease.protocol.relay_choice import list_candidates
 
@@ -90,17 +90,26 @@ class HeraldCopier:
         if count > count_leading_heralds(self._settled_numbers[shard]):
             self._settle_numbers(shard, FIRST_HERALD_NUMBER, FIRST_HERALD_NUMBER + count)
 
-    def advance(self) -> int | None:
-        """Release, repeat or cancel the batches. Return the time at which that is next due."""
-        now_ns, batches = self._timeline.now_ns, self._batches
+    def advance(self) -> bool:
+        """Release, repeat or cancel the batches, just after the receipts were read. Return whether one was released."""
+        now_ns, batches, has_released = self._timeline.now_ns, self._batches, False
         while batches and len(batches[0].holders) >= count_majority(len(self._relays)):
             self._release_batch(batches.popleft())
+            has_released = True
         if batches and now_ns - batches[0].computed_ns > self._timeout_ns:
             self._cancel_batches()
         for batch in batches:
             if now_ns >= batch.resend_ns:
                 self._send_batch(batch)
-        return min((batch.resend_ns for batch in batches), default=None)
+        return has_released
+
+    def get_next_due_ns(self) -> int:
+        return min((batch.resend_ns for batch in self._batches), default=NEVER_NS)
+
+    def is_behind(self) -> bool:
+        """Return whether the relays are late. Further turns would then add to their load, and to the late steps."""
+        limit_ns = 2 * self.latency.round_trip_ns + _MIN_RESEND_NS + self._host.pacing.tick_ns
+        return bool(self._batches) and self._timeline.now_ns - self._batches[0].computed_ns > limit_ns
 
     def run_timers(self) -> None:
         self.store.advance()
@@ -155,7 +164,7 @@ class HeraldCopier:
         return {shard: self._settled_numbers[shard] for shard in sorted(shards)}
 
     def _send_to_relays(self, batch: HeraldBatch, relays: list[str]) -> None:
-        self._sent_ns, payload = self._timeline.now_ns, encode_payload(Kind.HERALD_COPIES, batch)
+        self._sent_ns, payload = self._timeline.now_ns, encode_batch(batch)
         self.sent_frame_count += len(relays)
         for relay in relays:
             self._environment.send(relay, payload)

@@ -129,10 +129,9 @@ class Worker:
         start_ns = timeline.now_ns if self._turn_start_ns is None else self._turn_start_ns
         timeline.run_due_timers(MAX_TURN_NS)
         self._clock.read_clock()
-        resend_ns = None
-        if self._controller:
+        # Released steps leave before the next turn is computed.
+        if self._controller and not self._controller.copier.advance():
             self._controller.advance()
-            resend_ns = self._controller.copier.advance()
         for channel in self._channels.values():
             if channel.outbox:
                 channel.flush()
@@ -149,7 +148,8 @@ class Worker:
         due_ns = min([NEVER_NS, *devices_ns]) - self._clock.offset_ns
         if due_ns > timeline.now_ns:
             due_ns = max(due_ns, start_ns + self._host.pacing.min_tick_ns)
-        return min(due_ns, resend_ns or due_ns, timeline.get_next_due_ns())
+        resend_ns = self._controller.copier.get_next_due_ns() if self._controller else NEVER_NS
+        return min(due_ns, resend_ns, timeline.get_next_due_ns())
 
     def get_status(self) -> WorkerStatus:
         host, channels = self._host, self._channels

@@ -15,6 +15,7 @@ import msgspec
 
 from qlease.model.ranges import add_range, list_missing_ranges
 from qlease.model.time_units import MILLISECOND
+from qlease.protocol.compression import compress_bytes, decompress_frame
 from qlease.protocol.node import Environment, Kind, encode_payload
 from qlease.protocol.report_codec import ROW
 from qlease.protocol.reports import SeenHistory
@@ -91,8 +92,13 @@ _response_decoder = msgspec.msgpack.Decoder(HeraldResponse)
 _detour_decoder = msgspec.msgpack.Decoder(tuple[str, bytes])
 
 
+def encode_batch(batch: HeraldBatch) -> bytes:
+    """Every relay of a controller gets each batch, so uncompressed ones would be most of its traffic."""
+    return bytes((Kind.HERALD_COPIES,)) + compress_bytes(msgspec.msgpack.encode(batch))
+
+
 def decode_batch(payload: bytes) -> HeraldBatch:
-    return _batch_decoder.decode(memoryview(payload)[1:])
+    return _batch_decoder.decode(decompress_frame(memoryview(payload)[1:]))
 
 
 def decode_receipt(payload: bytes) -> HeraldReceipt:

@@ -164,7 +164,7 @@ class Controller(Generic[SchedulerT]):
         pacing, end_ns = self._pacing, self.scheduler.next_event_ns + self._pacing.tick_ns
         max_backlog_ns = max(pacing.lookahead_ns - pacing.pause_lead_ns - pacing.tick_ns, 0) // BACKLOG_WAIT_COUNT
         due_ns = max(end_ns - pacing.lookahead_ns, self.backlog.drained_ns - max_backlog_ns)
-        return due_ns if end_ns <= self._get_limit_ns() else NEVER_NS
+        return due_ns if end_ns <= self._get_limit_ns() and not self.copier.is_behind() else NEVER_NS
 
     def _get_limit_ns(self) -> int:
         """Return the network time beyond which events depend on a message that has not arrived."""
