@@ -24,7 +24,7 @@ from online_changes import Session
 
 from qlease.cluster.launcher import open_cluster
 
-HOSTS = {f"node{index}": f"10.77.0.{10 + index}" for index in range(5)}
+HOSTS = {f"host{index}": f"198.18.0.{10 + index}" for index in range(5)}
 HOSTS_FILE = "127.0.0.1 localhost\n" + "".join(f"{address} {name}\n" for name, address in HOSTS.items())
 # Runs as the first process of a host. $1 is the script's directory, $2 the host's name and $3 its address.
 BOOT_SCRIPT = """
@@ -62,7 +62,7 @@ class SshDeployment(Session):
         (root / "known_hosts").write_text(f"node* {(root / 'host-key.pub').read_text()}")
         run_program("mount", "--bind", root / "hosts", "/etc/hosts")
         run_program("ip", "link", "add", "name", "switch", "type", "bridge")
-        run_program("ip", "address", "add", "10.77.0.1/24", "dev", "switch")
+        run_program("ip", "address", "add", "198.18.0.1/24", "dev", "switch")
         for name in ("switch", "lo"):
             run_program("ip", "link", "set", name, "up")
 

@@ -34,6 +34,11 @@ def test_objects_are_stored_listed_and_deleted(store):
             store.get_object("a/b/first", *arguments)
 
 
+def test_object_may_be_empty(store):
+    store.put_object("a/marker", b"")
+    assert (store.list_objects("a"), store.get_object("a/marker")) == (["marker"], b"")
+
+
 @pytest.mark.parametrize("name", ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_ENDPOINT_URL"])
 def test_wrong_setting_is_an_outage_whose_message_has_no_key(s3_server, tmp_path, name):
     url, variables = s3_server

@@ -74,6 +74,8 @@ def replace_file(files: FileSystem, name: str, parts: Iterable[bytes | memoryvie
             for start in range(0, len(part), _WRITE_PIECE_BYTES):
                 files.write_file(temporary_name, offset + start, memoryview(part)[start : start + _WRITE_PIECE_BYTES])
             offset += len(part)
+        if not offset:
+            files.write_file(temporary_name, 0, b"")
     except OSError:
         files.remove_file(temporary_name)
         raise
