@@ -59,7 +59,7 @@ class SshDeployment(Session):
         (root / "hosts").write_text(HOSTS_FILE)
         for name in ("key", "host-key"):
             run_program("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", root / name)
-        (root / "known_hosts").write_text(f"node* {(root / 'host-key.pub').read_text()}")
+        (root / "known_hosts").write_text(f"host* {(root / 'host-key.pub').read_text()}")
         run_program("mount", "--bind", root / "hosts", "/etc/hosts")
         run_program("ip", "link", "add", "name", "switch", "type", "bridge")
         run_program("ip", "address", "add", "198.18.0.1/24", "dev", "switch")
