@@ -141,6 +141,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [The roofline of a one-core host](one-core-roofline.md)
 - [A worker's CPU time is cache misses](worker-cpu.md)
 - [The kernel on one-core hosts](small-hosts.md)
+- [An executor that needs more than its core](executor-overload.md)
 - [One-core hosts in the simulator](simulated-hosts.md)
 - [Scaling to a thousand one-core machines](scaling.md)
 - [The cost per program outside the devices](cost-per-program.md)

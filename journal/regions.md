@@ -97,3 +97,12 @@ The next questions, again on `large` but with its share of 400 hosts, which is 1
 
 4. With regional schedulers, slower pacing on slow hosts and bounded copies, does `service` hold its full rate per processor?
 5. Does storing the heralds before the steps leave cause rollbacks where relays stall?
+
+[Scaling](../docs/scaling.md#the-large-testbed-on-125-hosts) has those three runs. The first was before heralds were stored first, and all were before the [fix of that change](small-hosts.md) and the fourth booking at an end.
+They had two changes that I did not keep: parts of at least 256 heralds, and a report interval that grew with the commit latency, which lowered the one-core model from 74,167/s to 65,890.
+
+4. Yes for goodput, and no for the slowest programs. After the load had ended, 35 programs on three hot pairs made 1,000 operations/s in all.
+5. Leaders no longer rolled back runs of late workers, but executors found more steps late. Two executors' hosts also lost half of their time in that run, so it does not separate the causes. The 24 hosts did.
+
+Hosts' shares in the first run: shard leaders 0.6 to 0.8, regional controllers 0.5 to 0.85, the backbone 0.54, executors 0.5, relays 0.57, gateways 0.48, schedulers 0.38, samplers 0.22, and the catalog's leader 0.48.
+A leader still sends 90 queries for heralds a second without a fault. By the simulator, the backbone needs 0.6 to 0.7 of a fast core on `xlarge` before any frame, so it should be the next limit.

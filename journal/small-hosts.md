@@ -49,3 +49,21 @@ Shares of a core at 66,000 operations/s with 3 shards. Tunnels add 0.1 to 0.3 pe
 ## With backpressure, stored heralds and the refitted planner
 
 5. Do those changes keep the waits of `mixed`, and end the rollbacks of `adjacent` near its peak, in the planner's own plan for 24 hosts?
+
+Three shards, chosen by the planner with each host's speed. The same hosts and seeds for both versions, one run each.
+
+| | Heralds stored first, as it landed | With the three changes below |
+|---|---|---|
+| `adjacent --rate 56`: operations/s; rollbacks | 41,323; 4,104 | 76,069; 0 |
+| `mixed --rate 21`: rollbacks | 229; 154; 41 | 0; 4; 1 |
+| Its p99, s | 19.7; 15.3; 11.4 | 17.0; 13.1; 11.8 |
+
+The simulator had shown nothing, because its controller computes in no time. On a host, a turn takes longer than the round trip to the relays. So the controller looked at its timers after a turn, with the receipts still unread in its sockets,
+and repeated nearly every batch, uncompressed, to five relays. That delayed the next receipts, until it cancelled its pairs. I changed three things together, so their separate gains are not measured:
+
+- It releases and repeats batches just after it has read its sockets, and sends released steps before it computes again.
+- It computes nothing while the relays are late.
+- Batches are compressed: 2.9 MB/s at 76,000 operations/s, where five plain copies are 27.
+
+I also raised the smallest part of a report from 32 heralds to 256, to spare the backbone 1,000 reports a second. A leader with a tenth of the speed that it needs then finalized a pair after 1.064 s, so it is 32 again.
+The runs above had 256. At these rates a report has thousands of heralds, and four parts with either value.

@@ -18,9 +18,8 @@ from qlease.protocol.reports import NUMBER_BITS, Report
 
 # A shard joins a report in one step, and a worker can compute local operations faster than that.
 MAX_REPORTED_LOCAL_OPERATIONS: Final = 16_384
-# A report with fewer heralds than this for each of its parts has fewer parts. Each costs as much as
-# about a hundred rows, and the backbone reports to every shard.
-MIN_HERALDS_PER_PART: Final = 256
+# A report with fewer heralds than this for each of its parts has fewer parts.
+MIN_HERALDS_PER_PART: Final = 32
 
 ROW_TYPE: Final = np.dtype([(name, "<" + code) for name, code in ROW_FIELDS.items()])
 
