@@ -106,3 +106,5 @@ They had two changes that I did not keep: parts of at least 256 heralds, and a r
 
 Hosts' shares in the first run: shard leaders 0.6 to 0.8, regional controllers 0.5 to 0.85, the backbone 0.54, executors 0.5, relays 0.57, gateways 0.48, schedulers 0.38, samplers 0.22, and the catalog's leader 0.48.
 A leader still sends 90 queries for heralds a second without a fault. By the simulator, the backbone needs 0.6 to 0.7 of a fast core on `xlarge` before any frame, so it should be the next limit.
+
+6. Is it? `large` has too few shards and crossing routes to show that, so this needs `xlarge` and its 400 hosts, for a minute of `service`.
