@@ -1,10 +1,11 @@
 # A distribution's interpreter is built with profile-guided optimization. One from pyenv usually is not, and is slower.
 PYTHON ?= $(shell /usr/bin/python3 -c "import ensurepip, tomllib" 2>/dev/null && echo /usr/bin/python3 || echo python3)
 BIN := .venv/bin
+PIP_INSTALL := $(BIN)/pip install --quiet --no-compile --constraint requirements.lock --editable
 
 .PHONY: run test test-lowest lint docs install lock
 
-run: install
+run: .venv/product
 	$(BIN)/qlease run examples/grover.qasm
 
 # Tests that start clusters run apart from the CPU-bound ones, which would otherwise delay their timers.
@@ -24,14 +25,21 @@ docs: install
 
 install: .venv/installed
 
-.venv/installed: pyproject.toml requirements.lock
-	test -x $(BIN)/python || $(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --no-compile --constraint requirements.lock --editable ".[dev]"
+$(BIN)/pip:
+	$(PYTHON) -m venv .venv
+
+# Without the development tools, which take a third of the installation's time.
+.venv/product: pyproject.toml requirements.lock | $(BIN)/pip
+	$(PIP_INSTALL) .
 	touch $@
+
+.venv/installed: pyproject.toml requirements.lock | $(BIN)/pip
+	$(PIP_INSTALL) ".[dev]"
+	touch .venv/product $@
 
 # The optional libraries that only their own tests need.
 .venv/libraries: .venv/installed
-	$(BIN)/pip install --quiet --no-compile --constraint requirements.lock --editable ".[cirq,pennylane,pytket]"
+	$(PIP_INSTALL) ".[cirq,pennylane,pytket]"
 	touch $@
 
 # Tests every interface with the lowest version that pyproject.toml allows of each dependency. Needs uv.
