@@ -50,7 +50,9 @@ from qlease.workloads.generation import WorkloadOptions, generate_workload
 from qlease.workloads.service import ServiceStream
 
 ELECTION_TIMEOUT_MS = 400
-USER_COUNT = 300
+USER_COUNT = 2000
+GATEWAYS_PER_COORDINATOR = 13
+SAMPLER_COUNT = 35
 DEMAND_COUNT = 600
 # Under load, a program takes this multiple of its nominal duration.
 CONTENTION_FACTOR = 3
@@ -298,7 +300,11 @@ class ModelCluster:
     """Five coordinators, and the shards and workers of `spec`."""
 
     def __init__(self, spec, worker_count, shard_count, settings, slowdown, is_regional):
-        fields = {"shard_count": shard_count, "gateway_count": 6, "has_regional_schedulers": is_regional}
+        fields = {
+            "shard_count": shard_count,
+            "gateway_count": GATEWAYS_PER_COORDINATOR,
+            "has_regional_schedulers": is_regional,
+        }
         layout = build_layout(spec, worker_count, True, None, settings=settings, **fields)
         self.layout = layout
         self.simulator = simulator = Simulator(1, 1300_000)
@@ -317,7 +323,9 @@ class ModelCluster:
         replicas = [name for index in range(shard_count) for name in self.layout.list_ledger_replicas(index)]
         for name in replicas + self.layout.list_workers():
             simulator.add_node(name, lambda process: ModelNode(process, self))
-        probe_interval_ns = compute_probe_interval_ns(settings.election_timeout_ms)
+        probe_interval_ns = compute_probe_interval_ns(
+            settings.election_timeout_ms, len(layout.list_gateways()) + SAMPLER_COUNT
+        )
         timeout_ns = round(GatewayLimits().backend_timeout_s * SECOND)
         self.client = SimulatedClient(simulator, self.layout.list_gateways(), probe_interval_ns, timeout_ns)
         self._refused_ns = self.refused_count = 0

@@ -1,6 +1,7 @@
 """The request client against scripted replicas, on a virtual clock."""
 
 import random
+from collections import Counter
 from types import SimpleNamespace
 
 import msgspec
@@ -10,8 +11,9 @@ from qlease.model.errors import NotFoundError, UnavailableError
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.ledger_api import GetProgram
 from qlease.raft.service import GetReplicaStatus, ReplicaStatus
-from qlease.runtime.rpc.client import RequestClient
+from qlease.runtime.rpc.client import RequestClient, compute_probe_interval_ns
 from qlease.runtime.rpc.requests import decode_request
+from qlease.runtime.rpc.searches import LeaderSearches
 
 REPLICAS = ("a", "b", "c")
 DECODER = msgspec.msgpack.Decoder(GetProgram | GetReplicaStatus)
@@ -25,8 +27,9 @@ class ScriptedGroup:
         self.time_ms, self.leader, self.term = 0, leader, 1
         self.silent_replicas = set()
         self.requests, self.results, self.leader_requests = [], [], []
-        self.sent_count = 0
+        self.sent_count, self.probe_counts = 0, Counter()
         self.client = RequestClient(self, **options)
+        self._searches = {name: LeaderSearches(self.read_clock) for name in REPLICAS}
 
     def read_clock(self):
         return self.time_ms * MILLISECOND
@@ -43,6 +46,8 @@ class ScriptedGroup:
         due_ns = 0
         for _ in range(duration_ms):
             self.time_ms += 1
+            if self.leader is not None and self.leader not in self.silent_replicas:
+                self._searches[self.leader].announce_leader(lambda: self._build_status(self.leader))
             requests, self.requests = self.requests, []
             for destination, payload in requests:
                 if destination not in self.silent_replicas:
@@ -50,11 +55,17 @@ class ScriptedGroup:
             if requests or due_ns <= self.read_clock():
                 due_ns = self.client.advance()
 
+    def _build_status(self, name):
+        return ReplicaStatus(self.leader, self.term, name == self.leader, True, 0, 0)
+
     def _serve_request(self, name, payload):
         server = SimpleNamespace(send=lambda _, response: self.client.handle_message(name, response))
         request, reply = decode_request(server, self.name, payload, DECODER)
         if isinstance(request, GetReplicaStatus):
-            reply.send(ReplicaStatus(self.leader, self.term, name == self.leader, True, 0, 0))
+            self.probe_counts[name] += 1
+            reply.send(self._build_status(name))
+            if name != self.leader:
+                self._searches[name].add_probe(reply)
         elif name != self.leader:
             reply.redirect(self.leader)
         elif request.program_id == "missing":
@@ -138,6 +149,22 @@ def test_call_times_out_once_and_without_a_redirect_loop():
     group.run_for(2000)
     assert [type(result) for result in group.results] == [UnavailableError]
     assert group.sent_count < 100
+
+
+@pytest.mark.parametrize("client_count", [10, 100, 300])
+def test_searches_of_all_clients_send_a_replica_under_200_probes_per_second(client_count):
+    group = ScriptedGroup("a", probe_interval_ns=compute_probe_interval_ns(400, client_count))
+    group.call()
+    group.run_for(5)
+    group.leader = None
+    for _ in range(200):
+        group.call(timeout_ms=30_000)
+        group.run_for(100)
+    assert group.probe_counts.keys() == set(REPLICAS)
+    assert client_count * max(group.probe_counts.values()) / 20 < 200
+    group.leader, group.term = "c", 2
+    group.run_for(2)
+    assert group.results == ["a"] + 200 * ["c"]
 
 
 def test_error_keeps_its_type():

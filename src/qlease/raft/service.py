@@ -19,6 +19,7 @@ from qlease.raft.replica import DEFAULT_BATCH_INTERVAL_NS, DEFAULT_ELECTION_TIME
 from qlease.raft.state_machine import StateMachine
 from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.rpc.requests import Reply, decode_forwarded, decode_request, encode_forwarded
+from qlease.runtime.rpc.searches import LeaderSearches
 from qlease.storage.replica_storage import Storage
 
 # Requests take this much of a step. The rest of a burst waits, so that it delays no vote, lease or report.
@@ -106,6 +107,7 @@ class ReplicatedService:
         )
         self._reachability = ReachabilityMonitor(self.replica, self)
         self._leading_term: int | None = None
+        self._searches = LeaderSearches(environment.read_clock)
         # Keyed by sender and request ID, so that retransmissions do not multiply a backlog.
         self._waiting_requests: OrderedDict[tuple[str, int], tuple[object, Reply]] = OrderedDict()
         self.request_slice_ns = REQUEST_SLICE_NS
@@ -197,6 +199,8 @@ class ReplicatedService:
         reply.proxy = proxy
         if isinstance(request, GetReplicaStatus):
             self.answer(reply, self._build_replica_status)
+            if not self.replica.is_leader:
+                self._searches.add_probe(reply)
         elif len(self._waiting_requests) < MAX_WAITING_REQUESTS:
             self._waiting_requests[caller, reply.request_id] = (request, reply)
             self._route_waiting_requests()
@@ -286,6 +290,7 @@ class ReplicatedService:
         if term is not None:
             self._leading_term = term
             self.handle_leadership_change(True)
+            self._searches.announce_leader(self._build_replica_status)
 
 
 @contextmanager

@@ -33,8 +33,9 @@ from qlease.runtime.rpc.requests import Reply
 _RETURN_TICK_COUNT = 20
 # A standby counts as having failed after this many ticks without a call.
 _STANDBY_TICK_COUNT = 8
-# A new scheduler is silent while it restores its table.
+# A new scheduler is silent while it restores its table, for this many ticks and one more per so many records.
 _RESTORATION_TICK_COUNT = 4
+_RESTORED_RECORDS_PER_TICK = 40
 _SYNC_REQUEST = bytes([Kind.CATALOG])
 
 _logger = logging.getLogger(__name__)
@@ -116,7 +117,7 @@ class RegionDirectory:
             reply.send(self._build_update(index, request))
 
         if owner is not None and owner.session == request.session:
-            region.heard_tick = self._tick + _RESTORATION_TICK_COUNT * (not request.epoch)
+            region.heard_tick = self._tick if request.epoch else self._compute_restoration_end(index)
             if request.batch is None:
                 send_update()
             else:
@@ -124,7 +125,7 @@ class RegionDirectory:
         elif not request.epoch and self._may_take_over(index, reply.sender):
 
             def finish_assignment(_: object) -> None:
-                region.is_assigning, region.heard_tick = False, self._tick + _RESTORATION_TICK_COUNT
+                region.is_assigning, region.heard_tick = False, self._compute_restoration_end(index)
                 send_update()
 
             _logger.info("assigning region %d to %s", index, reply.sender)
@@ -133,6 +134,10 @@ class RegionDirectory:
             self._replica.propose(command, finish_assignment, lambda: reply.redirect(None))
         else:
             reply.send(owner and owner.node)
+
+    def _compute_restoration_end(self, index: int) -> int:
+        record_count = len(self._state.regions.list_records(index))
+        return self._tick + _RESTORATION_TICK_COUNT + record_count // _RESTORED_RECORDS_PER_TICK
 
     def _is_vacant(self, index: int, node: str) -> bool:
         """The first standby gets one tick of precedence, because the planner has left room on its host."""

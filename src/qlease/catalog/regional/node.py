@@ -24,6 +24,7 @@ from qlease.protocol.node import Environment, Kind
 from qlease.raft.service import GetReplicaStatus, ReplicaStatus, fail_on_error
 from qlease.runtime.router import RoutedNode
 from qlease.runtime.rpc.requests import Forwarded, Reply, decode_forwarded, decode_request, encode_forwarded
+from qlease.runtime.rpc.searches import LeaderSearches
 from qlease.scheduler.performance.network import Network
 from qlease.scheduler.placement.planner import load_policy
 from qlease.scheduler.reservations.program import ScheduledProgram
@@ -51,7 +52,8 @@ class SchedulerNode:
         self.environment = environment
         self.scheduler: Scheduler | None = None
         self._has_real_hosts = has_real_hosts
-        self._tick_count = self._report_count = self._cut_tick_count = 0
+        self._tick_count = self._report_count = 0
+        self._searches = LeaderSearches(environment.read_clock)
         self._client = create_client(environment, layout)
         self._load_layout(layout)
 
@@ -73,7 +75,8 @@ class SchedulerNode:
     def advance(self) -> int:
         if not self._is_listed:
             return self.environment.read_clock() + 60 * SECOND
-        if self._cut_tick_count >= _MAX_CUT_TICK_COUNT and self._layout.coordinator_count > 1:
+        is_cut = max(self._cut_tick_counts.values(), default=0) >= _MAX_CUT_TICK_COUNT
+        if is_cut and self._layout.coordinator_count > 1:
             _logger.warning("resigning, because a shard that answers the catalog does not answer this node")
             self._close_session()
             self._open_session(round(_RESIGNATION_NS * self._time_scale))
@@ -111,6 +114,8 @@ class SchedulerNode:
         self._keeper.pass_waiting_programs(update.idle_regions)
         if update.conditions is not None:
             self._apply_conditions(self.scheduler, update.conditions)
+        if self._is_serving:
+            self._searches.announce_leader(self._build_status)
 
     def handle_session_end(self) -> None:
         self._close_session()
@@ -132,7 +137,7 @@ class SchedulerNode:
 
     def _open_session(self, delay_ns: int = 0) -> None:
         self._session = RegionSession(self.environment, self._layout, self._client, self, delay_ns)
-        self._cut_tick_count = 0
+        self._cut_tick_counts: dict[int, int] = {}
         self._users: dict[str, User] = {}
         self._conditions: ClusterConditions | None = None
         self._tick_count = self._report_count = 0
@@ -169,10 +174,11 @@ class SchedulerNode:
             if not keeper.is_following(shard):
                 keeper.memory.update_shard(shard, status, ())
         # The leader lists the memory of the shards that it reaches.
-        is_cut = any(
-            keeper.is_following(shard) and not keeper.shards[shard].is_reachable for shard in conditions.memory
-        )
-        self._cut_tick_count = self._cut_tick_count + 1 if is_cut else 0
+        self._cut_tick_counts = {
+            shard: self._cut_tick_counts.get(shard, 0) + 1
+            for shard in conditions.memory
+            if keeper.is_following(shard) and not keeper.shards[shard].is_reachable
+        }
         scheduler.apply_conditions(conditions, TICK_NS * self._time_scale / SECOND)
 
     def _advance_scheduler(self, scheduler: Scheduler) -> int:
@@ -203,10 +209,15 @@ class SchedulerNode:
         with fail_on_error(reply):
             self._handle_request(request, reply)
 
+    def _build_status(self) -> ReplicaStatus:
+        leader = self._session.active_node if self.scheduler is None else None
+        return ReplicaStatus(leader, self._session.epoch, self._is_serving, True, 0, 0)
+
     def _handle_request(self, request: SchedulerRequest | GetReplicaStatus, reply: Reply) -> None:
         if isinstance(request, GetReplicaStatus):
-            leader = self._session.active_node if self.scheduler is None else None
-            reply.send(ReplicaStatus(leader, self._session.epoch, self._is_serving, True, 0, 0))
+            reply.send(self._build_status())
+            if not self._is_serving:
+                self._searches.add_probe(reply)
         elif not self._is_listed:
             raise UnavailableError(f"{self.environment.name} has been removed from the cluster")
         elif self.scheduler is not None and self._is_serving:

@@ -271,7 +271,8 @@ async def serve_node(
     runner.handle_probe = probes.handle_message
     coroutines: list[Coroutine[Any, Any, None]] = []
     if get_role(name) in ("gateway", "sampler"):
-        probe_interval_ns = compute_probe_interval_ns(config.layout.settings.election_timeout_ms)
+        client_count = len(config.layout.list_gateways()) + len(config.layout.list_samplers())
+        probe_interval_ns = compute_probe_interval_ns(config.layout.settings.election_timeout_ms, client_count)
         client = AsyncRequestClient(runner, runner.wake, probe_interval_ns, tries_first_replica=True)
         maps = MapFollower(runner, config.layout)
         maps.intercept_messages(client)

@@ -1,7 +1,8 @@
 """The client side of a call: leader discovery, redirects, retries and timeouts.
 
 Calls go to a group's presumed leader. After a silence or a redirect the client probes every replica, and resends all
-open calls to the one that confirms that it leads. Apart from that, each call is retried with exponential backoff.
+open calls to the one that confirms that it leads. A replica that is elected later answers again (see `searches`).
+Apart from that, each call is retried with exponential backoff.
 If only the leader's followers answer, the calls go through one of them.
 """
 
@@ -32,9 +33,14 @@ Value = TypeVar("Value")
 # A leader with pending calls is probed after this much silence. It is below the election timeout, so the client is
 # already probing every replica when a new leader is elected.
 LEADER_PROBE_INTERVAL_NS: Final = 100 * MILLISECOND
+# With many clients the interval grows, so that their probes cannot overload a replica that is slow already.
+_PROBE_INTERVAL_PER_CLIENT_NS: Final = 6 * MILLISECOND
 # A leader holds a long poll of nearly every gateway and sampler, so they probe it this many times less often for those.
 LONG_POLL_PROBE_FACTOR: Final = 2.5
-SEARCH_INTERVAL_NS: Final = 40 * MILLISECOND
+# A search starts once the leader has not answered its probe for this share of the probe interval.
+_SEARCH_DELAY_SHARE: Final = 0.4
+REDIRECT_DELAY_NS: Final = 40 * MILLISECOND
+# The first retry follows after this time, and not before the search.
 FIRST_RETRY_NS: Final = 400 * MILLISECOND
 MAX_RETRY_NS: Final = 2 * SECOND
 RETRY_NS_PER_BYTE: Final = 100
@@ -70,6 +76,7 @@ class _Group:
     term: int | None = None
     probe_at_ns: int = 0
     is_searching: bool = False
+    has_probed_all: bool = False
     proxied_leader: str | None = None
     named_term: int | None = None
     named_ns: int = 0
@@ -92,15 +99,16 @@ class _Call:
     callback: Callable[[Any], None]
     started_ns: int
     timeout_ns: int
-    retry_interval_ns: int = FIRST_RETRY_NS
+    retry_interval_ns: int
     wake_ns: int = 0
     is_redirected: bool = False
     target: str = ""
 
 
-def compute_probe_interval_ns(election_timeout_ms: float) -> int:
-    """Return an interval for probes of a leader, which need not be much more frequent than elections."""
-    return max(round(election_timeout_ms * MILLISECOND * 2 / 3), LEADER_PROBE_INTERVAL_NS)
+def compute_probe_interval_ns(election_timeout_ms: float, client_count: int = 1) -> int:
+    """Return an interval for the probes of each of `client_count` clients, at least 2/3 of the election timeout."""
+    election_ns = round(election_timeout_ms * MILLISECOND * 2 / 3)
+    return max(election_ns, _PROBE_INTERVAL_PER_CLIENT_NS * client_count, LEADER_PROBE_INTERVAL_NS)
 
 
 @functools.cache
@@ -125,6 +133,8 @@ class RequestClient:
         self._long_poll_probe_interval_ns = round(probe_interval_ns * long_poll_probe_factor)
         self._tries_first_replica = tries_first_replica
         self._probe_interval_ns = probe_interval_ns
+        self._search_delay_ns = round(_SEARCH_DELAY_SHARE * probe_interval_ns)
+        self._first_retry_ns = max(FIRST_RETRY_NS, probe_interval_ns + self._search_delay_ns)
         self._environment = environment
         # A random origin keeps responses to an earlier process of the same name from matching.
         self._last_id = environment.random.getrandbits(62)
@@ -154,7 +164,9 @@ class RequestClient:
         else:
             group.probe_at_ns = probe_at_ns if group.term is not None or self._tries_first_replica else now_ns
         group.long_poll_count += is_long_poll
-        call = _Call(self._allocate_id(), group, request, response_type, callback, now_ns, timeout_ns)
+        call = _Call(
+            self._allocate_id(), group, request, response_type, callback, now_ns, timeout_ns, self._first_retry_ns
+        )
         self._send_call(call, now_ns)
         self._calls[call.id] = group.calls[call.id] = call
         return call.id
@@ -267,11 +279,12 @@ class RequestClient:
         payload = encode_request(group.probe_id, _Probe())
         for replica in group.replicas if group.is_searching else (group.target,):
             self._environment.send(replica, payload)
-        group.is_searching = True
-        group.probe_at_ns = now_ns + SEARCH_INTERVAL_NS * self._probe_interval_ns // LEADER_PROBE_INTERVAL_NS
+        group.probe_at_ns = now_ns + (self._probe_interval_ns if group.is_searching else self._search_delay_ns)
+        group.has_probed_all, group.is_searching = group.is_searching, True
 
     def _confirm_target(self, group: _Group) -> None:
-        group.is_searching, group.proxied_leader, group.named_term = False, None, None
+        group.is_searching = group.has_probed_all = False
+        group.proxied_leader = group.named_term = None
         is_waiting = group.long_poll_count == len(group.calls)
         interval_ns = self._long_poll_probe_interval_ns if is_waiting else self._probe_interval_ns
         group.probe_at_ns = self._environment.read_clock() + interval_ns
@@ -290,13 +303,15 @@ class RequestClient:
         now_ns = self._environment.read_clock()
         call.is_redirected = True
         if len(group.replicas) == 1:
-            self._schedule_retry(call, now_ns + SEARCH_INTERVAL_NS)
+            self._schedule_retry(call, now_ns + REDIRECT_DELAY_NS)
+            return
+        if group.has_probed_all:
             return
         # The named leader may be dead, or not ready. Calls move only once it confirms, so redirects cannot loop.
         if not group.is_searching and leader is not None and leader != sender and leader in group.replicas:
             self._environment.send(leader, encode_request(group.probe_id, _Probe()))
         group.is_searching = True
-        group.probe_at_ns = min(group.probe_at_ns, now_ns + SEARCH_INTERVAL_NS)
+        group.probe_at_ns = min(group.probe_at_ns, now_ns + REDIRECT_DELAY_NS)
 
     def _handle_probe_result(self, group: _Group, sender: str, result: _ProbeResult) -> None:
         group.probe_answers[sender] = self._environment.read_clock(), result
