@@ -108,3 +108,5 @@ Hosts' shares in the first run: shard leaders 0.6 to 0.8, regional controllers 0
 A leader still sends 90 queries for heralds a second without a fault. By the simulator, the backbone needs 0.6 to 0.7 of a fast core on `xlarge` before any frame, so it should be the next limit.
 
 6. Is it? `large` has too few shards and crossing routes to show that, so this needs `xlarge` and its 400 hosts, for a minute of `service`.
+
+It was not the first. That run collapsed in the control path, and [service-at-scale.md](service-at-scale.md) continues from there.

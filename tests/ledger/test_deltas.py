@@ -36,7 +36,8 @@ def test_adopted_state_equals_the_replayed_one(monkeypatch, policy, loss_share):
 
     def record_entry(state, index, time_ns):
         finish_entry(state, index, time_ns)
-        entry_counts[state] += 1
+        # Every follower applies the entries before the first delta.
+        entry_counts[state] += bool(adopted_snapshots)
         if state is cluster.simulator.get_node(REPLAYER).state:
             snapshots[index] = hash(b"".join(state.create_snapshot()))
 
@@ -64,7 +65,7 @@ def test_adopted_state_equals_the_replayed_one(monkeypatch, policy, loss_share):
     assert adopted_snapshots == {index: snapshots[index] for index in adopted_snapshots}
     assert list_rows(cluster, ADOPTER) == list_rows(cluster, REPLAYER) != []
     adopter, replayer = (entry_counts[cluster.simulator.get_node(name).state] for name in (ADOPTER, REPLAYER))
-    assert adopter < replayer * (0.9 if loss_share else 0.2)
+    assert replayer and adopter <= replayer * (0.9 if loss_share else 0)
     assert auditor.audit_after_recovery().violations == []
 
 
