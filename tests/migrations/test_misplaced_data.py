@@ -74,7 +74,7 @@ def read_named_files(directory):
     return {path.name: content for path, content in read_files(directory).items()}
 
 
-def check_files_were_set_aside(directory, files):
+def check_files_were_quarantined(directory, files):
     (subdirectory,) = directory.glob(f"{UNVERIFIED_PREFIX}*")
     assert read_named_files(subdirectory) == files
 
@@ -86,7 +86,7 @@ def test_one_directory_of_another_cluster_never_joins(history, tmp_path, name):
     files, all_files = read_named_files(directory), read_files(history.directory)
     if ("-".join(history.releases), name) == ("0.2.0-0.5.0", "ledger-0-c0"):
         simulate_start(history.directory, read_config(history.directory / "cluster.json"))
-        check_files_were_set_aside(directory, files)
+        check_files_were_quarantined(directory, files)
         assert sum(path.is_file() for path in directory.iterdir()) == len(SUPERBLOCK_FILES)
     else:
         check_start_is_refused(history, f"{name} (and .* have different committed entries|has no log entry in common)")
@@ -144,7 +144,7 @@ def test_replica_that_has_fallen_behind_is_refilled(tmp_path, is_cluster_running
             replace_directory(tmp_path / "old", directory)
             cluster.start_node(directory.name)
             cluster.wait_until_ready([directory.name])
-    check_files_were_set_aside(directory, read_named_files(tmp_path / "old"))
+    check_files_were_quarantined(directory, read_named_files(tmp_path / "old"))
     history.assert_programs_match(history.read_programs(0))
 
 

@@ -40,7 +40,7 @@ def test_minority_that_loses_its_connections_deposes_no_leader(names):
     assert leader.replica.term == 1
 
 
-def test_leader_that_hears_nobody_is_replaced_soon_after_it_resigns():
+def test_leader_that_hears_nobody_is_replaced_soon_after_it_steps_down():
     group, leader = start_group()
     group.cut_links |= {(name, leader.name) for name in group.names}
     group.wait_until(lambda: not leader.replica.is_leader)

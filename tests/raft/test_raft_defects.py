@@ -253,7 +253,7 @@ def test_message_from_a_replica_of_another_group_is_ignored():
     assert peers.replica.term == 0
 
 
-def test_late_grant_does_not_let_a_resigned_leader_lead_its_term_again():
+def test_late_grant_does_not_let_a_former_leader_lead_its_term_again():
     peers = ScriptedPeers()
     peers.group.run_for(1000)
     pre_vote = peers.list_sent(VoteRequest)[-1]

@@ -45,7 +45,7 @@ def test_equally_slow_disks_cause_no_election(write_ms):
 
 
 @pytest.mark.parametrize("write_ms", [1200, 5000])
-def test_slow_leader_that_reaches_one_follower_resigns(write_ms):
+def test_slow_leader_that_reaches_one_follower_steps_down(write_ms):
     group = Group(3, preferred_leader="a").start()
     group.wait_for_convergence()
     group.cut_links |= {("a", "c"), ("c", "a")}
@@ -54,7 +54,7 @@ def test_slow_leader_that_reaches_one_follower_resigns(write_ms):
 
 
 @pytest.mark.parametrize("write_ms", [600, 900, 1500])
-def test_slow_leader_resigns_once_the_disk_of_its_only_follower_recovers(write_ms):
+def test_slow_leader_steps_down_once_the_disk_of_its_only_follower_recovers(write_ms):
     group = Group(3, preferred_leader="a").start()
     group.wait_for_convergence()
     group.cut_links |= {("a", "c"), ("c", "a")}
@@ -65,7 +65,7 @@ def test_slow_leader_resigns_once_the_disk_of_its_only_follower_recovers(write_m
     assert measure_commits(group, 5000) <= 100 * MILLISECOND
 
 
-def test_slow_leader_that_hears_one_follower_resigns():
+def test_slow_leader_that_hears_one_follower_steps_down():
     group = Group(3, preferred_leader="a").start()
     group.wait_for_convergence()
     group.cut_links.add(("c", "a"))

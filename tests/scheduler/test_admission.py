@@ -200,15 +200,15 @@ def test_program_with_a_deadline_waits_only_for_the_next_free_position_and_in_it
     assert urgent.is_running and not other.is_running
 
 
-def test_allowance_of_a_running_program_follows_its_users_load():
+def test_priority_offset_of_a_running_program_follows_its_users_load():
     scheduler = Scheduler()
     assert not any(scheduler.admit_program("spread", build_demand(depth=300)).delay_allowance_ns for _ in range(16))
     first, *others = (scheduler.admit_program("user", build_demand(pinned=(0, 1))) for _ in range(4))
     assert first.delay_allowance_ns == 0
-    scheduler.dispatcher.allowances.update_allowances()
+    scheduler.dispatcher.priority_offsets.update_offsets()
     assert first.delay_allowance_ns == 400 * MILLISECOND
     scheduler.finish_programs(*others)
-    scheduler.dispatcher.allowances.update_allowances()
+    scheduler.dispatcher.priority_offsets.update_offsets()
     assert first.delay_allowance_ns == 0
 
 
@@ -217,7 +217,7 @@ def test_users_on_a_saturated_testbed_yield_only_with_a_quarter_of_the_usage(use
     scheduler, demand = Scheduler(), build_demand(list_chain_edges(6))
     programs = [scheduler.admit_program(f"user-{index % user_count}", demand) for index in range(198)]
     for _ in range(30):
-        scheduler.dispatcher.allowances.update_allowances()
+        scheduler.dispatcher.priority_offsets.update_offsets()
     assert {program.delay_allowance_ns for program in programs} == {expected_ms * MILLISECOND}
 
 

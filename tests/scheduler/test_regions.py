@@ -9,7 +9,7 @@ import pytest
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.scheduler.performance.load import Load
-from qlease.scheduler.placement.affinity import ShardHomes
+from qlease.scheduler.placement.affinity import ShardAffinity
 from qlease.scheduler.placement.planner import load_policy, plan_program
 from tests.scheduler.demands import (
     build_demand,
@@ -25,9 +25,9 @@ GRID = TestbedSpec(processor_count=256, links=build_grid_links(16, 16))
 QUADRANTS = [2 * (index // 128) + index % 16 // 8 for index in range(256)]
 
 
-def plan(network, demand, load=None, free=None, home=None):
+def plan(network, demand, load=None, free=None, affinity=None):
     free = network.data_qubits if free is None else free
-    return run_steps(plan_program(load_policy("load-aware"), network, demand, load or Load(network), free, home))
+    return run_steps(plan_program(load_policy("load-aware"), network, demand, load or Load(network), free, affinity))
 
 
 def list_regions(network, result):
@@ -36,11 +36,11 @@ def list_regions(network, result):
 
 def test_unpinned_programs_stay_in_one_region_and_load_all_regions_equally():
     network, random = build_network(GRID, regions=QUADRANTS), Random(1)
-    homes, load, works_s = ShardHomes(network, 7), Load(network), Counter()
+    shard_affinity, load, works_s = ShardAffinity(network, 7), Load(network), Counter()
     for _ in range(300):
         edges = random.choice([list_chain_edges(2), list_chain_edges(6), list_complete_edges(4)])
-        demand, home = build_demand(edges, qubit_count=4), homes.get_hop_counts(random.randrange(7))
-        result = plan(network, demand, load, network.data_qubits - load.data_qubits, home)
+        demand, affinity = build_demand(edges, qubit_count=4), shard_affinity.get_hop_counts(random.randrange(7))
+        result = plan(network, demand, load, network.data_qubits - load.data_qubits, affinity)
         load.add_footprint(result.footprint, 1.0)
         (region,) = list_regions(network, result)
         works_s[region] += result.footprint.link_work_s / result.footprint.duration_s

@@ -4,7 +4,7 @@ import pytest
 
 from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.protocol.catalog_api import User
-from qlease.scheduler.reservations.priority_offset import HEAVY_ALLOWANCE_NS
+from qlease.scheduler.reservations.priority_offset import HEAVY_OFFSET_NS
 from tests.scheduler.demands import build_demand, list_chain_edges
 from tests.scheduler.test_admission import Scheduler
 
@@ -27,14 +27,14 @@ def test_light_user_starts_at_once_and_goes_first_although_the_queue_is_full():
     scheduler, programs = saturate_links(max_queued_programs=8)
     light = scheduler.admit_program("light", build_chain())
     for _ in range(4):
-        scheduler.dispatcher.allowances.update_allowances()
+        scheduler.dispatcher.priority_offsets.update_offsets()
     assert light.is_running and light.delay_allowance_ns == 0
-    yielding = [program for program in programs if program.delay_allowance_ns > 0.8 * HEAVY_ALLOWANCE_NS]
+    yielding = [program for program in programs if program.delay_allowance_ns > 0.8 * HEAVY_OFFSET_NS]
     assert len(yielding) >= 16
     scheduler.finish_programs(*scheduler.table.list_waiting())
     for _ in range(4):
-        scheduler.dispatcher.allowances.update_allowances()
-    assert max(program.delay_allowance_ns for program in yielding) < 0.8 * HEAVY_ALLOWANCE_NS
+        scheduler.dispatcher.priority_offsets.update_offsets()
+    assert max(program.delay_allowance_ns for program in yielding) < 0.8 * HEAVY_OFFSET_NS
 
 
 def test_light_program_with_bookings_waits_while_the_links_are_saturated():

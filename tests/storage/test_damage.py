@@ -133,7 +133,7 @@ def request_rebuild(group, name):
     update_replica_superblock(group.root / name, has_corrupt_records=True)
 
 
-def test_forced_recovery_prefers_the_files_that_were_set_aside_to_an_unfinished_rebuild(group):
+def test_forced_recovery_prefers_the_files_that_were_quarantined_to_an_unfinished_rebuild(group):
     def drop_entries(sender, destination, message):
         return destination == "c" and isinstance(message, Append) and bool(message.entries)
 

@@ -83,7 +83,7 @@ def test_database_corruption_found_while_running_is_cleared_by_a_restart(directo
         assert storage.log.last_index == 0 and storage.records.get("item/1") is None
 
 
-def test_database_whose_header_is_unreadable_is_set_aside(directory, monkeypatch):
+def test_database_whose_header_is_unreadable_is_quarantined(directory, monkeypatch):
     inode, connect = (directory / RECORDS_FILE).stat().st_ino, sqlite3.connect
 
     def connect_unless_damaged(database, **options):

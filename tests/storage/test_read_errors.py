@@ -85,7 +85,7 @@ def test_replica_that_is_too_far_behind_does_not_replace_the_logs_that_a_majorit
 
 
 @pytest.mark.parametrize("names", ["a", "ab"])
-def test_group_recovers_if_no_acknowledged_entry_is_only_in_logs_that_were_set_aside(names):
+def test_group_recovers_if_no_acknowledged_entry_is_only_in_logs_that_were_quarantined(names):
     group = stop_after_commits(60).start()
     leader = group.wait_for_convergence()
     assert leader.name == "a"
@@ -100,7 +100,7 @@ def test_group_recovers_if_no_acknowledged_entry_is_only_in_logs_that_were_set_a
     assert not [name for name in group.disks["a"].files if name.startswith("damaged-")]
 
 
-def test_second_failure_does_not_replace_the_files_that_were_set_aside():
+def test_second_failure_does_not_replace_the_files_that_were_quarantined():
     disk = MemoryDisk()
     for content in (b"last copy", b"empty"):
         disk.write_file("records.sqlite", 0, content)

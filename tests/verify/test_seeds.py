@@ -71,7 +71,7 @@ def test_crash_during_a_pause_stores_no_write_from_after_the_pause():
     assert result.report.violations == []
 
 
-def test_slow_leader_resigns_after_the_full_disk_of_its_only_follower_recovers():
+def test_slow_leader_steps_down_after_the_full_disk_of_its_only_follower_recovers():
     check_seed_results([run_seed(5_004_597)])
 
 

@@ -95,7 +95,7 @@ _Request = (
 
 
 def _choose_members(layout: Layout) -> tuple[list[str], str | None]:
-    """The last coordinator leads the fewest shards. With many shards, preferring it is not worth a handover's pause."""
+    """The last coordinator leads the fewest shards. With many shards, that is not worth a leadership transfer."""
     replicas = layout.list_catalog_replicas()
     return replicas, None if has_many_shards(layout) else replicas[-1]
 

@@ -20,7 +20,7 @@ WORKER_BATCH_COUNT: Final = 4
 # A process that loads the release uses a whole core, which the serving nodes then lack.
 CORES_PER_LOADER: Final = 4
 PRECONDITION_TIMEOUT_S: Final = 10.0
-HANDOVER_TIMEOUT_S: Final = 1.0
+LEADERSHIP_TRANSFER_TIMEOUT_S: Final = 1.0
 
 
 def restart_cluster(
@@ -101,9 +101,9 @@ def _check_replicas_store_entry(cluster: ClusterHandle, names: list[str]) -> Non
 
 
 def _transfer_leadership(cluster: ClusterHandle, name: str) -> None:
-    """Spare the group an election timeout if `name` leads it. Stopping is safe even if the handover fails."""
-    deadline = time.monotonic() + HANDOVER_TIMEOUT_S
-    if query_nodes(cluster.directory, {name: TransferLeadership()}, bool, HANDOVER_TIMEOUT_S).get(name):
+    """Spare the group an election timeout if `name` leads it. Stopping is safe even if the transfer fails."""
+    deadline = time.monotonic() + LEADERSHIP_TRANSFER_TIMEOUT_S
+    if query_nodes(cluster.directory, {name: TransferLeadership()}, bool, LEADERSHIP_TRANSFER_TIMEOUT_S).get(name):
         while (
             any(status.is_leader for status in cluster.query_replicas([name]).values()) and time.monotonic() < deadline
         ):

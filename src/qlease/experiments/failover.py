@@ -26,8 +26,8 @@ from qlease.protocol.ledger_api import WorkerStatus
 
 BASELINE_S: Final = 1.5
 OUTAGE_S: Final = 2.0
-# A returned coordinator takes its shards back 3 s after it votes. That handover belongs to the trial.
-HANDOVER_S: Final = 3.5
+# A returned coordinator takes its shards back 3 s after it votes. That leadership transfer belongs to the trial.
+LEADER_RETURN_S: Final = 3.5
 SETTLING_S: Final = 0.5
 # The workload has arrivals for this long per trial. They stop after the last trial, and no trial starts near
 # their end.
@@ -115,7 +115,7 @@ def find_recovery_s(
 def _wait_for_leadership(cluster: LoadedCluster, series: ShardSeries, coordinator: int) -> None:
     """Let `coordinator` take back its shard, if it has one. Failing it would otherwise cause no election."""
     if coordinator < cluster.handle.layout.shard_count:
-        nodes, deadline = cluster.list_coordinator_nodes(coordinator), time.monotonic() + 2 * HANDOVER_S
+        nodes, deadline = cluster.list_coordinator_nodes(coordinator), time.monotonic() + 2 * LEADER_RETURN_S
         while not series.count_led_shards(nodes, time.monotonic()) and time.monotonic() < deadline:
             time.sleep(POLL_INTERVAL_S)
 
@@ -136,7 +136,7 @@ def _run_trial(cluster: LoadedCluster, fault: Fault, coordinator: int) -> _Failo
     voter_at = time.monotonic()
     cluster.wait_for_replicas(nodes, is_caught_up)
     caught_up_at = time.monotonic()
-    cluster.sleep(max(HANDOVER_S - (caught_up_at - voter_at), SETTLING_S))
+    cluster.sleep(max(LEADER_RETURN_S - (caught_up_at - voter_at), SETTLING_S))
     cluster.wait_until_serving(nodes)
     return _FailoverTrial(coordinator, nodes, baseline, fault_event, returned, voter_at, caught_up_at, record_event())
 

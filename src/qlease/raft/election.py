@@ -88,7 +88,7 @@ class Election:
             self._shorten_timer(delay_ns + self._step_ns // 4 + self._draw_rank_delay(peer))
 
     def campaign_now(self) -> None:
-        """Follow a resignation. The former leader has the best log, and its pre-vote tells the others to elect."""
+        """React to a step-down. The former leader has the best log, and its pre-vote tells the others to elect."""
         self._shorten_timer(0)
 
     def abandon_campaign(self) -> None:

@@ -24,8 +24,8 @@ _MIN_GRACE_FACTOR: Final = 1.5
 _MAX_GRACE_FACTOR: Final = 10
 # Applying a command of this many fragments may stall the process beyond the election timeout.
 _LONG_COMMAND_FRAGMENT_COUNT: Final = 8
-# A successor may be this many entries behind in applying when a handover starts.
-_HANDOVER_MAX_LAG: Final = 16
+# A successor may be this many entries behind in applying when a leadership transfer starts.
+_MAX_SUCCESSOR_LAG: Final = 16
 # A leader applies committed entries without its own disk once that lags for the election timeout divided by this.
 _DISK_WAIT_DIVISOR: Final = 3
 # A loaded leader asks its followers to wait for this multiple of the recent peak of its lateness, which halves in the
@@ -62,7 +62,7 @@ class Leader:
         self._confirmation_index = self.first_index if is_committed else None
         self._batch_ns = self._advanced_ns = self._resumed_ns = self._stall_end_ns = now_ns
         self._successor: PeerProgress | None = None
-        self._handover_deadline_ns = NEVER
+        self._succession_deadline_ns = NEVER
         self._snapshot_ns: int | None = None
         # Since when the followers have committed more than this disk holds.
         self._disk_lag_start_ns = NEVER
@@ -169,7 +169,7 @@ class Leader:
             is_transfer_active |= progress.transfer is not None and progress.transfer.source.snapshot is not None
         self._snapshotter.is_transfer_active = is_transfer_active
         self._due_ns = max(due_ns, now_ns)
-        return min(due_ns, self._snapshot_ns or NEVER, self._handover_deadline_ns)
+        return min(due_ns, self._snapshot_ns or NEVER, self._succession_deadline_ns)
 
     def end_batch_interval(self, now_ns: int) -> None:
         self._batch_ns = min(self._batch_ns, now_ns)
@@ -187,7 +187,7 @@ class Leader:
     def cancel_snapshot(self) -> None:
         self._snapshot_ns = None
 
-    def find_resignation_reason(self, now_ns: int) -> str | None:
+    def find_step_down_reason(self, now_ns: int) -> str | None:
         """Return why this replica has no majority that can commit, if so."""
         member, log, timeout_ns = self._member, self._member.log, self._member.election_timeout_ns
         if now_ns - self._advanced_ns > timeout_ns // 2:
@@ -207,17 +207,17 @@ class Leader:
         reachable = [peer for peer, item in self._progress.items() if item.is_counted and item.contact_ns >= oldest_ns]
         return None if member.has_quorum([member.name, *reachable]) else NO_QUORUM
 
-    def request_handover(self, now_ns: int, peer: str | None = None) -> bool:
-        """Start a handover to `peer`, by default the most advanced voter. Return False if none is close enough."""
+    def request_leadership_transfer(self, now_ns: int, peer: str | None = None) -> bool:
+        """Transfer leadership to `peer`, by default the most advanced voter. Return False if none is close enough."""
         if peer is not None:
-            return peer in self._progress and self._start_handover(self._progress[peer], now_ns)
+            return peer in self._progress and self._start_leadership_transfer(self._progress[peer], now_ns)
         target = self._member.membership.list_target()
         successors = sorted(
             self._progress.values(), key=lambda item: (item.peer in target, item.applied_index), reverse=True
         )
-        return any(self._start_handover(successor, now_ns) for successor in successors)
+        return any(self._start_leadership_transfer(successor, now_ns) for successor in successors)
 
-    def advance_handover(self, now_ns: int) -> bool:
+    def advance_leadership_transfer(self, now_ns: int) -> bool:
         """Drain the log to the successor. Return True once it has been told to take over."""
         member, successor = self._member, self._successor
         if successor is None:
@@ -225,8 +225,8 @@ class Leader:
         if successor.is_counted and successor.match_index == member.applied_index == member.log.last_index:
             member.send(successor.peer, TimeoutNow(member.term))
             return True
-        if now_ns >= self._handover_deadline_ns:
-            self._successor, self._handover_deadline_ns = None, NEVER
+        if now_ns >= self._succession_deadline_ns:
+            self._successor, self._succession_deadline_ns = None, NEVER
         return False
 
     def _is_changing_members(self) -> bool:
@@ -245,17 +245,17 @@ class Leader:
         if self._is_changing_members():
             # Callers know only the target, so it leads as soon as it can.
             target = member.membership.list_target()
-            # After a unanimous election, a follower counts before it knows that it may vote. It ignores a handover.
+            # After a unanimous election, a follower counts before it knows that it may vote. It refuses to lead.
             peers = (item for item in self._progress.values() if item.applied_index >= item.recovery_index)
             successors = {item.peer for item in peers if member.name not in target}
-            if any(self.request_handover(now_ns, peer) for peer in target if peer in successors):
+            if any(self.request_leadership_transfer(now_ns, peer) for peer in target if peer in successors):
                 return
             followers = self._list_storing_followers(now_ns)
             caught_up = [peer for peer in followers if self._has_recent_log(self._progress[peer])]
             planned = member.membership.plan_change(member.name, [member.name, *followers], [member.name, *caught_up])
         if member.name not in (planned or member.membership.configuration).members:
             # Its successor removes a leader.
-            self.request_handover(now_ns)
+            self.request_leadership_transfer(now_ns)
         elif planned is not None:
             self._append_configuration(planned, now_ns)
 
@@ -294,14 +294,14 @@ class Leader:
             return 0
         return self._member.clock.read_leader_time() - log.get_position(max(stored_index + 1, log.base.index)).time_ns
 
-    def _start_handover(self, successor: PeerProgress, now_ns: int) -> bool:
+    def _start_leadership_transfer(self, successor: PeerProgress, now_ns: int) -> bool:
         member = self._member
         is_reachable = now_ns - successor.contact_ns < 2 * member.heartbeat_interval_ns
         is_reachable &= successor.free_disk_bytes is not None
         is_reachable &= successor.peer in member.voters
         if not (successor.is_counted and is_reachable and self._is_caught_up(successor)) or self.proposals.split_offset:
             return False
-        self._successor, self._handover_deadline_ns = successor, now_ns + member.election_timeout_ns // 2
+        self._successor, self._succession_deadline_ns = successor, now_ns + member.election_timeout_ns // 2
         return True
 
     def _compute_transfer_pause(self, progress: PeerProgress, now_ns: int) -> int:
@@ -325,7 +325,7 @@ class Leader:
 
     def _is_caught_up(self, progress: PeerProgress) -> bool:
         expected_index = self._member.log.commit_index if self.deltas is None else self.deltas.base_index
-        return progress.applied_index + _HANDOVER_MAX_LAG >= expected_index and self._has_recent_log(progress)
+        return progress.applied_index + _MAX_SUCCESSOR_LAG >= expected_index and self._has_recent_log(progress)
 
     def _has_recent_log(self, progress: PeerProgress) -> bool:
         return self._measure_wait_ns(progress.match_index) <= self._member.election_timeout_ns

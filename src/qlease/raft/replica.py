@@ -157,7 +157,9 @@ class Replica(Member):
 
     def transfer_leadership(self, peer: str | None = None) -> bool:
         """Start handing leadership to `peer`, by default to any other voter. Return whether one is eligible."""
-        return self._leader is not None and self._leader.request_handover(self.environment.read_clock(), peer)
+        return self._leader is not None and self._leader.request_leadership_transfer(
+            self.environment.read_clock(), peer
+        )
 
     def replay_log(self) -> None:
         """Apply the stored entries that are known to be committed, as far as their records fit in memory."""
@@ -313,12 +315,12 @@ class Replica(Member):
 
     def _advance_leader(self, leader: Leader, now_ns: int) -> None:
         leader.update_commit_index()
-        if (reason := leader.find_resignation_reason(now_ns)) is not None:
+        if (reason := leader.find_step_down_reason(now_ns)) is not None:
             self._leave_role(reason)
             if reason == NO_QUORUM:
                 self._election.campaign_now()
-        elif leader.advance_handover(now_ns):
-            self._leave_role("it has handed over")
+        elif leader.advance_leadership_transfer(now_ns):
+            self._leave_role("it has transferred leadership")
 
     def _advance_health(self, now_ns: int) -> int:
         if self._leader is not None:

@@ -19,8 +19,8 @@ class PlacementRequest:
 
     `utilization` is the running programs' planned load on each resource of `network`; its first
     `network.link_count` values are the links'. `free_data_qubits` is -1 for a processor that is out of service.
-    `contention` is the queueing model's solution for the running programs. `home_hop_counts` is each processor's
-    distance from the home of the program's shard; on a large testbed, programs near it need fewer connections.
+    `contention` is the queueing model's solution for the running programs. `affinity_hop_counts` is each processor's
+    distance from the affinity set of the program's shard; on a large testbed, programs near it need fewer connections.
     `unusable_pairs` are processors that an earlier attempt chose for an edge, and that no usable route joins.
     """
 
@@ -29,7 +29,7 @@ class PlacementRequest:
     utilization: FloatArray
     free_data_qubits: IntArray
     contention: Contention
-    home_hop_counts: IntArray | None = None
+    affinity_hop_counts: IntArray | None = None
     unusable_pairs: frozenset[tuple[int, int]] = frozenset()
 
     @functools.cached_property

@@ -24,7 +24,7 @@ _RETRY_TICKS: Final = 2
 _DEAD_TICKS: Final = 8
 # A worker that a shard reports silent has lost its runs already. If an idle spare answers, it moves after this long.
 _SILENT_TICKS: Final = 2
-# A live worker moves after this long without its relays or a shard, whose leader hands over sooner if that helps.
+# A live worker moves after this long without its relays or a shard, whose leader steps down sooner if that helps.
 # Nothing tests those paths of its home while it is away, so it stays away for `_RELAPSE_TICKS`.
 _DISCONNECTED_TICKS: Final = 24
 # The nodes of a new cluster start in any order, so one that has never answered gets longer.

@@ -13,7 +13,7 @@ from qlease.protocol.ledger_api import LostProgram
 from qlease.raft.replica import Replica
 from qlease.runtime.rpc.client import RequestClient
 from qlease.scheduler.performance.network import IntArray, Network
-from qlease.scheduler.placement.affinity import ShardHomes
+from qlease.scheduler.placement.affinity import ShardAffinity
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.program import ScheduledProgram
 
@@ -36,7 +36,7 @@ class LeaderKeeper(ProgramKeeper):
         super().__init__(replica.environment, layout, state.users, client, network, policy, set())
         self._replica = replica
         self._state = state
-        self._homes = ShardHomes(network, layout.shard_count)
+        self._affinity = ShardAffinity(network, layout.shard_count)
         self._released_ids: list[str] = []
         self._removal_due_s = math.inf
 
@@ -98,8 +98,8 @@ class LeaderKeeper(ProgramKeeper):
     def _get_record(self, program_id: str) -> CatalogEntry | None:
         return self._state.programs.get(program_id)
 
-    def _get_home(self, program_id: str) -> IntArray | None:
-        return self._homes.get_hop_counts(self._layout.get_shard(program_id)) if program_id else None
+    def _get_affinity(self, program_id: str) -> IntArray | None:
+        return self._affinity.get_hop_counts(self._layout.get_shard(program_id)) if program_id else None
 
     def _write_record(self, program: ScheduledProgram, record: CatalogEntry) -> None:
         self._commit_removals()

@@ -58,7 +58,7 @@ class ProgramKeeper(abc.ABC):
     ) -> None:
         self.table = ProgramTable(network, users)
         self.memory = MemoryBudget(self.table, self.get_shard_index)
-        self.dispatcher = Dispatcher(network, policy, self.table, self._handle_placement_change, self._get_home)
+        self.dispatcher = Dispatcher(network, policy, self.table, self._handle_placement_change, self._get_affinity)
         self.shards = [
             ShardFollower(environment, layout, client, index, self, reported_workers)
             for index in range(layout.shard_count)
@@ -194,7 +194,7 @@ class ProgramKeeper(abc.ABC):
         """Remove `programs`, which no longer use the testbed."""
 
     @abc.abstractmethod
-    def _get_home(self, program_id: str) -> IntArray | None:
+    def _get_affinity(self, program_id: str) -> IntArray | None:
         """Return the distances from the processors near which a program should run. That of an estimate has no ID."""
 
     def _get_held_placement(self, record: CatalogEntry) -> Placement | None:

@@ -96,7 +96,7 @@ class Scheduler:
         capacity.running_limit = capacity.compute_share(cluster.running_limit)
         if cluster.should_shed:
             dispatcher.shed_programs(keeper.read_time_s())
-        dispatcher.allowances.update_allowances()
+        dispatcher.priority_offsets.update_offsets()
         backlog, sampler_count = self.measure_backlog(), max(len(self._layout.list_samplers()), 1)
         backlog.add_backlog(self.other_backlog)
         conditions.free_disk_bytes, conditions.disk_copy_count = cluster.free_disk_bytes, cluster.disk_copy_count

@@ -195,7 +195,7 @@ class RegionalKeeper(ProgramKeeper):
     def _get_record(self, program_id: str) -> CatalogEntry | None:
         return self._records.get(program_id)
 
-    def _get_home(self, program_id: str) -> IntArray | None:
+    def _get_affinity(self, program_id: str) -> IntArray | None:
         """The programs of one shard go to few regions, which bounds its connections."""
         return None
 

@@ -43,14 +43,14 @@ class BatchPlanner:
         table: ProgramTable,
         capacity: Capacity,
         guard: DeadlineGuard,
-        get_home_hop_counts: Callable[[str], IntArray | None],
+        get_affinity_hop_counts: Callable[[str], IntArray | None],
     ) -> None:
         self._network = network
         self._policy = policy
         self._table = table
         self._capacity = capacity
         self._guard = guard
-        self._get_home_hop_counts = get_home_hop_counts
+        self._get_affinity_hop_counts = get_affinity_hop_counts
 
     def plan_copies(
         self,
@@ -78,9 +78,9 @@ class BatchPlanner:
         competing_load = Load(network) if is_idle else self._table.running_load
         own_load = Load(network)
         for program in programs[: min(max_count, _MAX_PLANNED_EDGE_COUNT // max(len(demand.edges), 1))]:
-            home = self._get_home_hop_counts(program.id)
+            affinity = self._get_affinity_hop_counts(program.id)
             try:
-                plan = yield from plan_program(self._policy, network, demand, load, free, home)
+                plan = yield from plan_program(self._policy, network, demand, load, free, affinity)
             except ProgramRefusedError:
                 break
             # A plan that the batch's own load keeps from starting would only reserve a part of the running limit.

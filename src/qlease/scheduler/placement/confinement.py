@@ -8,14 +8,14 @@ import numpy as np
 from qlease.model.program import Demand
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import IntArray, Network
-from qlease.scheduler.placement.region import HOME_HOP_LOAD
+from qlease.scheduler.placement.region import AFFINITY_HOP_LOAD
 
 # The regions in which one placement is attempted.
 _MAX_ATTEMPT_COUNT = 3
 
 
 def choose_networks(
-    network: Network, demand: Demand, load: Load, free_data_qubits: IntArray, home_hop_counts: IntArray | None
+    network: Network, demand: Demand, load: Load, free_data_qubits: IntArray, affinity_hop_counts: IntArray | None
 ) -> list[Network]:
     """Return the views in which to attempt a placement, in order.
 
@@ -26,7 +26,7 @@ def choose_networks(
         return [network]
     if demand.pinned_processors is not None:
         return [*_find_pinned_region(network, demand, demand.pinned_processors), network]
-    views = map(network.get_region, _rank_regions(network, load, home_hop_counts))
+    views = map(network.get_region, _rank_regions(network, load, affinity_hop_counts))
     large_enough = (view for view in views if not describe_qubit_shortage(demand, view.available_qubits))
     if (first := next(large_enough, None)) is None:
         return [network]
@@ -87,8 +87,8 @@ def _find_pinned_region(network: Network, demand: Demand, processors: tuple[int,
     return [view] if is_shortest else []
 
 
-def _rank_regions(network: Network, load: Load, home_hop_counts: IntArray | None) -> list[int]:
-    """Order the regions by the mean load of their links in service, and by their distance from the shard's home.
+def _rank_regions(network: Network, load: Load, affinity_hop_counts: IntArray | None) -> list[int]:
+    """Order the regions by the mean load of their links in service, and by their distance from the affinity set.
 
     A region's scheduler knows only its own load, so it takes the next region only if its own is too small.
     """
@@ -97,9 +97,9 @@ def _rank_regions(network: Network, load: Load, home_hop_counts: IntArray | None
         return [(own_region + offset) % count for offset in range(count)]
     link_counts = np.bincount(regions, network.is_link_available, count)[:count]
     costs = np.bincount(regions, load.utilization[: network.link_count], count)[:count] / link_counts.clip(min=1)
-    if home_hop_counts is not None:
-        hop_counts = np.full(count, home_hop_counts.max())
-        np.minimum.at(hop_counts, network.processor_regions, home_hop_counts)
-        costs += HOME_HOP_LOAD * hop_counts
+    if affinity_hop_counts is not None:
+        hop_counts = np.full(count, affinity_hop_counts.max())
+        np.minimum.at(hop_counts, network.processor_regions, affinity_hop_counts)
+        costs += AFFINITY_HOP_LOAD * hop_counts
     ranking: list[int] = costs.argsort(kind="stable").tolist()
     return ranking

@@ -112,7 +112,7 @@ def _select_request_region(request: PlacementRequest) -> Region:
     if request.unusable_pairs:
         return get_whole_region(network)
     fits, link_load = request.free_data_qubits >= max(qubit_counts), request.utilization[: network.link_count]
-    return select_region(network, len(qubit_counts), fits, link_load, request.home_hop_counts)
+    return select_region(network, len(qubit_counts), fits, link_load, request.affinity_hop_counts)
 
 
 def _compute_idle_hop_price_s(network: Network) -> float:

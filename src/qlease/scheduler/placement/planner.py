@@ -78,15 +78,15 @@ def plan_program(
     demand: Demand,
     load: Load,
     free_data_qubits: IntArray,
-    home_hop_counts: IntArray | None = None,
+    affinity_hop_counts: IntArray | None = None,
 ) -> Steps[Plan]:
     """Place and route `demand`, or raise `ProgramRefusedError` with the numbers."""
     check_swapping_options(network.model.settings, demand.options)
-    *preferred, last = choose_networks(network, demand, load, free_data_qubits, home_hop_counts)
+    *preferred, last = choose_networks(network, demand, load, free_data_qubits, affinity_hop_counts)
     for view in preferred:
         with contextlib.suppress(ProgramRefusedError):
-            return (yield from _plan_in_network(policy, view, demand, load, free_data_qubits, home_hop_counts))
-    return (yield from _plan_in_network(policy, last, demand, load, free_data_qubits, home_hop_counts))
+            return (yield from _plan_in_network(policy, view, demand, load, free_data_qubits, affinity_hop_counts))
+    return (yield from _plan_in_network(policy, last, demand, load, free_data_qubits, affinity_hop_counts))
 
 
 def _plan_in_network(
@@ -95,12 +95,12 @@ def _plan_in_network(
     demand: Demand,
     load: Load,
     free_data_qubits: IntArray,
-    home_hop_counts: IntArray | None,
+    affinity_hop_counts: IntArray | None,
 ) -> Steps[Plan]:
     free = free_data_qubits if network.is_complete else np.where(network.is_processor_available, free_data_qubits, -1)
     if shortage := describe_qubit_shortage(demand, free):
         raise ProgramRefusedError(shortage)
-    request = PlacementRequest(demand, network, load.utilization, free, load.estimate_contention(), home_hop_counts)
+    request = PlacementRequest(demand, network, load.utilization, free, load.estimate_contention(), affinity_hop_counts)
     try:
         return (yield from _search_placements(policy, request))
     except ProgramRefusedError:
@@ -108,7 +108,7 @@ def _plan_in_network(
             raise
     # Avoiding load may have spread the parts further apart than the pair lifetime allows.
     yield
-    return (yield from _plan_in_network(policy, network, demand, Load(network), free, home_hop_counts))
+    return (yield from _plan_in_network(policy, network, demand, Load(network), free, affinity_hop_counts))
 
 
 def plan_on_idle_network(policy: PlacementPolicy, network: Network, demand: Demand) -> Steps[Plan]:

@@ -15,8 +15,8 @@ from qlease.scheduler.performance.network import UNREACHABLE, BoolArray, FloatAr
 # Above `MAX_FULL_SEARCH_SIZE` processors, the search covers only `REGION_SIZE` around the least loaded neighborhood.
 MAX_FULL_SEARCH_SIZE = 128
 REGION_SIZE = 40
-# A region moves one hop from its shard's home for this much less link utilization; see journal/connections.md.
-HOME_HOP_LOAD = 0.1
+# A region moves one hop from its shard's affinity set for this much less link utilization; see journal/connections.md.
+AFFINITY_HOP_LOAD = 0.1
 # Every processor is within this many hops of a neighborhood's center. Its load is that of those processors' links.
 _CENTER_RADIUS = 2
 # A link that is out of service counts with this load.
@@ -166,12 +166,12 @@ class _Neighborhoods:
 
 
 def select_region(
-    network: Network, part_count: int, fits: BoolArray, link_load: FloatArray, home_hop_counts: IntArray | None
+    network: Network, part_count: int, fits: BoolArray, link_load: FloatArray, affinity_hop_counts: IntArray | None
 ) -> Region:
     """Return all processors, or those nearest to the neighborhood with the least `link_load`.
 
     `fits` marks the processors that have enough free data qubits for any of the `part_count` parts. Each of a
-    neighborhood's `home_hop_counts` counts as `HOME_HOP_LOAD` more load. A region with too few that fit grows.
+    neighborhood's `affinity_hop_counts` counts as `AFFINITY_HOP_LOAD` more load. A region with too few that fit grows.
     """
     size = max(REGION_SIZE, min(4 * part_count, 96), part_count * 3 // 2)
     if network.processor_count <= MAX_FULL_SEARCH_SIZE or not len(
@@ -179,8 +179,8 @@ def select_region(
     ):
         return get_whole_region(network)
     loads = cover.compute_loads(link_load)
-    if home_hop_counts is not None:
-        loads += HOME_HOP_LOAD * home_hop_counts[cover.centers]
+    if affinity_hop_counts is not None:
+        loads += AFFINITY_HOP_LOAD * affinity_hop_counts[cover.centers]
     center = cover.centers.item(np.where(fits[cover.centers], loads, np.inf).argmin())
     while size * 4 // 3 < len(network.members):
         region = cover.get_small_region(center) if size == REGION_SIZE else cover.get_large_region(center, size)

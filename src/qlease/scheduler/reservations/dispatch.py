@@ -28,7 +28,7 @@ from qlease.scheduler.reservations.preemption import (
     record_preemption,
     select_qubit_holders,
 )
-from qlease.scheduler.reservations.priority_offset import AllowanceReview
+from qlease.scheduler.reservations.priority_offset import PriorityOffsetReview
 from qlease.scheduler.reservations.program import Blocker, ScheduledProgram, State
 from qlease.scheduler.reservations.shares import FairShare
 from qlease.scheduler.reservations.table import ProgramTable
@@ -51,24 +51,24 @@ class Dispatcher:
         policy: PlacementPolicy,
         table: ProgramTable,
         on_change: Callable[[ScheduledProgram], None],
-        get_home_hop_counts: Callable[[str], IntArray | None] = lambda program_id: None,
+        get_affinity_hop_counts: Callable[[str], IntArray | None] = lambda program_id: None,
     ) -> None:
         self.network = network
         self.policy = policy
         self.table = table
         self.capacity = Capacity(network, table)
         self.deadlines = DeadlineGuard(network, table)
-        self.batches = BatchPlanner(network, policy, table, self.capacity, self.deadlines, get_home_hop_counts)
+        self.batches = BatchPlanner(network, policy, table, self.capacity, self.deadlines, get_affinity_hop_counts)
         self.shares = FairShare(network, table, self.capacity)
         self.reservations = ReservationTable(network, table, self.shares, self.deadlines)
         self.quota_gate = QuotaGate(table)
-        self.allowances = AllowanceReview(network, table, self.shares, on_change)
+        self.priority_offsets = PriorityOffsetReview(network, table, self.shares, on_change)
         self.max_interactive_count = max(_MIN_INTERACTIVE_COUNT, _INTERACTIVE_SHARE * self.capacity.max_running_count)
         # A program that is not pinned gets these only if it fits nowhere else.
         self.avoided_processors: list[int] = []
         self._next_review_at_s = 0.0
         self._on_change = on_change
-        self._get_home_hop_counts = get_home_hop_counts
+        self._get_affinity_hop_counts = get_affinity_hop_counts
         self._time_scale = network.testbed.spec.time_scale
         self._preemptor = Preemptor(network, table, self.shares, self.deadlines)
 
@@ -105,7 +105,7 @@ class Dispatcher:
         if program.waiting_since_s > -math.inf:
             program.slice_started_at_s = now_s
         self._set_state(program, State.RUNNING, plan)
-        program.delay_allowance_ns = self.allowances.compute_allowance_ns(program, plan.footprint)
+        program.delay_allowance_ns = self.priority_offsets.compute_offset_ns(program, plan.footprint)
         self._on_change(program)
 
     def restart_program(self, program: ScheduledProgram, now_s: float) -> None:
@@ -396,8 +396,8 @@ class Dispatcher:
         if program.fixed_plan is not None and self._is_in_service(program.fixed_plan.footprint):
             return program.fixed_plan
         load = self.table.light_load if self._goes_first(program) else self.table.running_load
-        home = self._get_home_hop_counts(program.id)
-        return (yield from plan_program(self.policy, self.network, program.demand, load, free_data_qubits, home))
+        affinity = self._get_affinity_hop_counts(program.id)
+        return (yield from plan_program(self.policy, self.network, program.demand, load, free_data_qubits, affinity))
 
     def _find_blocker(self, program: ScheduledProgram, footprint: Footprint) -> Blocker | None:
         starting_count = 0
