@@ -10,8 +10,8 @@ import aiohttp
 import msgspec
 
 from qlease.client.http import protocol
-from qlease.client.http.failover import RetriedRequest
-from qlease.model.errors import OverloadedError, QleaseError
+from qlease.client.http.failover import RetriedRequest, RetryBudget
+from qlease.model.errors import QleaseError
 
 T = TypeVar("T")
 
@@ -24,6 +24,8 @@ _PROBE_TIMEOUT_S = 0.5
 _ABANDON_FAILURE_COUNT = 4
 _ATTEMPT_TIMEOUT_S = 90.0
 _RETRY_TIMEOUT_S = 120.0
+# Below a gateway's idle timeout. A TLS handshake costs it as much as several requests.
+_KEEPALIVE_TIMEOUT_S = 50.0
 
 
 class Endpoint(msgspec.Struct, frozen=True):
@@ -51,6 +53,7 @@ class GatewayGroup:
         self.retry_count = 0
         self._session = session
         self._urls = urls
+        self._budget = RetryBudget()
         self._healthy_urls = set(urls)
         self._rotations: dict[str, itertools.count[int]] = {}
         self._attempts: dict[str, set[asyncio.Timeout]] = {url: set() for url in urls}
@@ -74,13 +77,10 @@ class GatewayGroup:
                 has_connected = not isinstance(error, aiohttp.ClientConnectorError)
                 request.record_failure(url, str(error) or "no response", may_have_applied=has_connected)
             except QleaseError as error:
-                if method != "POST" and isinstance(error, OverloadedError):
-                    # Only the refusal of a submission is an outcome of the benchmark.
-                    request.record_failure(url, error.message, may_have_applied=False)
-                else:
-                    request.record_error_response(url, error)
+                request.record_error_response(url, error)
             self.retry_count += 1
-            await asyncio.sleep(request.compute_retry_delay_s(len(self._urls), _RETRY_TIMEOUT_S))
+            for delay_s in request.iterate_retry_delays_s(len(self._urls), _RETRY_TIMEOUT_S, self._budget):
+                await asyncio.sleep(delay_s)
 
     async def download(self, path: str, token: str) -> Download | None:
         """Read a response without storing or decoding it. Return None if the only attempt fails."""
@@ -131,6 +131,7 @@ class GatewayGroup:
                 self._attempts[url].discard(attempt)
         if not response.ok:
             raise protocol.decode_error(response.status, body, response.headers.get("Retry-After"))
+        self._budget.record_success()
         return body
 
 
@@ -147,7 +148,8 @@ async def open_gateways(endpoint: Endpoint) -> AsyncIterator[GatewayGroup]:
 
 
 def _open_session(endpoint: Endpoint) -> aiohttp.ClientSession:
-    connector = aiohttp.TCPConnector(limit=0, ssl=protocol.create_ssl_context(endpoint.urls, endpoint.ca_file))
+    context = protocol.create_ssl_context(endpoint.urls, endpoint.ca_file)
+    connector = aiohttp.TCPConnector(limit=0, ssl=context, keepalive_timeout=_KEEPALIVE_TIMEOUT_S)
     return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
 
 

@@ -10,7 +10,7 @@ import httpx
 import msgspec
 
 from qlease.client.http import protocol
-from qlease.client.http.failover import AdmissionBackoff, RetriedRequest
+from qlease.client.http.failover import AdmissionBackoff, RetriedRequest, RetryBudget
 from qlease.client.http.proxies import ProxyTransport
 from qlease.model.errors import AuthenticationError, NotFoundError, OverloadedError, QleaseError, UnavailableError
 from qlease.model.program import GATEWAYS_HEADER
@@ -55,6 +55,7 @@ class Connection:
         self._first_contact_timeout_s = min(first_contact_timeout_s, self._retry_timeout_s)
         self._gateway_index = 0
         self._has_connected = False
+        self._budget = RetryBudget()
         self._gateways_digest: str | None = None
         # The idempotency keys of submissions that ended with an attempt which may still be delivered.
         self._unresolved_keys: set[str | None] = set()
@@ -174,7 +175,8 @@ class Connection:
             self.skip_gateway(url)
             has_contact = self._has_connected or retried.may_have_applied
             timeout_limit_s = limit_s if has_contact else self._first_contact_timeout_s
-            time.sleep(retried.compute_retry_delay_s(len(self.urls), timeout_limit_s))
+            for delay_s in retried.iterate_retry_delays_s(len(self.urls), timeout_limit_s, self._budget):
+                time.sleep(delay_s)
 
     def _may_be_compiling(self, url: str, retried: RetriedRequest) -> bool:
         """Return whether a request that has used up `retry_timeout_s` is held by a gateway that still runs."""
@@ -195,6 +197,7 @@ class Connection:
         response = self._http.send(request, stream=is_stream)
         self._has_connected = True
         if response.is_success:
+            self._budget.record_success()
             self._discover_gateways(url, response.headers.get(GATEWAYS_HEADER, ""))
             return response
         error = protocol.decode_error(response.status_code, response.read(), response.headers.get("Retry-After"))
