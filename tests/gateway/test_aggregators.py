@@ -33,11 +33,13 @@ class NamingGateway(AsyncRequestClient):
     def __init__(self, process, layout):
         super().__init__(process, wake=lambda: None)
         self.loop, self.delay_s, self.error, self.answer_count = SimulatedLoop(process), 0, None, 0
+        self.ping_count = 0
         self.aggregators = AggregatorClient(self.name, Backend(layout, self, 10), self.answer_read)
         self.loop.call_soon(self.serve_requests, AggregatedRead, self.answer_read)
 
     async def answer_read(self, request):
         if isinstance(request, Ping):
+            self.ping_count += 1
             return None
         self.answer_count += 1
         await asyncio.sleep(self.delay_s)
@@ -92,6 +94,16 @@ def test_slow_read_is_answered_once_and_its_error_is_passed_on():
     aggregator.error = UnavailableError("the catalog has no leader")
     with pytest.raises(UnavailableError, match="no leader"):
         gateways.read("gateway-2-c1", ReadNodeHealth())
+
+
+def test_slow_reads_of_one_gateway_share_their_pings():
+    gateways = Gateways(3)
+    gateway, aggregator = gateways.nodes["gateway-2-c1"], gateways.nodes["gateway-0-c1"]
+    aggregator.delay_s = 5
+    for _ in range(50):
+        gateway.loop.create_task(gateway.aggregators.read(ReadNodeHealth(), str))
+    gateways.read(gateway.name, ReadNodeHealth())
+    assert 0 < aggregator.ping_count <= 10
 
 
 def test_dead_aggregator_is_skipped_until_its_suspension_ends():

@@ -95,6 +95,7 @@ def test_panels_follow_the_cluster(gateway, page):
 
 def test_healthy_page_refreshes_with_one_request(gateway, page):
     gateway.cluster.add_program(PROGRAM_ID, state="running", acknowledged_operation_count=4)
+    gateway.cluster.add_program("b" * 24, name="unchanged")
     page.goto(f"{gateway.url}/#token=alice-token")
     with page.expect_response(re.compile(r"/v1/dashboard\?tag=\w")):
         expect(page.locator("#programs")).to_contain_text("40%")
@@ -103,6 +104,7 @@ def test_healthy_page_refreshes_with_one_request(gateway, page):
     first_link, *other_links = gateway.cluster.status.links
     update_status(gateway, goodput=123.0, links=[msgspec.structs.replace(first_link, herald_rate=250.0), *other_links])
     expect(page.locator("#programs")).to_contain_text("completed")
+    expect(page.locator("#programs")).to_contain_text("unchanged")
     expect(page.locator("#indicators")).to_contain_text("123/s")
     expect(page.locator(".link").first).to_contain_text("250 of 500 pairs/s")
 

@@ -40,12 +40,28 @@ def test_only_the_parts_that_changed_since_the_tag_are_sent_again(gateway):
 
     first = gateway.alice.get("/v1/dashboard")
     assert float(first.headers[POLL_INTERVAL_HEADER]) == 1
-    assert list_parts() == {"health", "cluster"}
+    assert list_parts() == {"cluster"}
     gateway.cluster.add_program(PROGRAM_ID)
-    assert list_parts() == {"health", "cluster", "listings"}
+    assert list_parts() == {"cluster", "listings"}
     links = [msgspec.structs.replace(link, herald_rate=1.0) for link in gateway.cluster.status.links]
     gateway.cluster.status = msgspec.structs.replace(gateway.cluster.status, links=links)
+    gateway.cluster.unreachable_replicas.add("ledger-0-c2")
     wait_until(lambda: list_parts() == set(first.json()))
+
+
+def test_unchanged_program_is_sent_as_its_index_in_the_last_listings(gateway):
+    def fetch_programs(client, tag):
+        response = client.get("/v1/dashboard", params={"tag": tag, "unfinished": True})
+        return [item for part in response.json()["listings"] for item in part["programs"]], response.headers[TAG_HEADER]
+
+    for index in range(3):
+        gateway.cluster.add_program(f"{index:024x}")
+    known, tag = fetch_programs(gateway.alice, "")
+    gateway.cluster.add_program(PROGRAM_ID)
+    changed, expected = (fetch_programs(gateway.alice, item)[0] for item in (tag, ""))
+    assert [known[item] if isinstance(item, int) else item for item in changed] == expected
+    assert {item["id"] for item in changed if not isinstance(item, int)} == {PROGRAM_ID}
+    assert fetch_programs(gateway.bob, tag)[0] == []
 
 
 @pytest.mark.parametrize(

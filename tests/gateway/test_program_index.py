@@ -28,7 +28,7 @@ class IndexingGateway(AsyncRequestClient):
     def __init__(self, process, layout):
         super().__init__(process, wake=lambda: None)
         self.request_client, self.loop, self.request_counts = self._client, SimulatedLoop(process), Counter()
-        self.backend = Backend(layout, self, 10)
+        self.backend, self.expected_missing_shards = Backend(layout, self, 10), []
         self.lister = ProgramLister(self.backend, HealthMonitor(self.backend))
         self.index = program_index.ProgramIndex(self.backend, self.lister)
 
@@ -37,8 +37,10 @@ class IndexingGateway(AsyncRequestClient):
         return await super().call(replicas, request, response_type, timeout_s=timeout_s)
 
     async def find_programs(self, request, is_background=False):
-        rows = await self.index.find_programs(request, is_background)
-        return None if rows is None else [msgspec.json.decode(row, type=ProgramStatus) for row in rows]
+        if (listed := await self.index.find_programs(request, is_background)) is None:
+            return None
+        assert listed.missing_shards == self.expected_missing_shards
+        return [msgspec.json.decode(row, type=ProgramStatus) for row in listed.programs]
 
     async def list_programs(self, user):
         return {item.id: item for item in (await self.lister.list_programs(ListPrograms(user, 1000), False)).programs}
@@ -205,13 +207,41 @@ def test_listing_is_complete_although_each_shard_sends_a_part_of_a_page(monkeypa
     assert len(expected) > 30 and gateway.request_counts[ListPrograms] > 8 * 30
 
 
-def test_index_gives_no_listing_while_a_shard_is_down(cluster):
+def test_index_lists_the_other_shards_during_an_outage_and_all_after_it(cluster, monkeypatch):
+    monkeypatch.setattr(program_index, "USER_CAPACITY", 30)
+    submit_programs(cluster, 30, 1)
+    assert cluster.run_until_done()
     gateway = get_gateway(cluster)
 
-    def find_listings():
-        return run_tasks(cluster, [gateway.find_programs(ListPrograms("alice", LIMIT)) for _ in range(20)])
+    def find_listing(user):
+        return run_tasks(cluster, [gateway.find_programs(ListPrograms(user, LIMIT)) for _ in range(20)])[-1]
 
-    assert find_listings()[-1] == []
+    programs = {user: list(run_tasks(cluster, [gateway.list_programs(user)])[0].values()) for user in USERS}
+    assert find_listing("alice") == programs["alice"][:LIMIT]
     for name in cluster.groups[1][:2]:
         cluster.crash_node(name)
-    assert find_listings() == [None] * 20
+    gateway.expected_missing_shards = [0]
+    gateway.request_counts.clear()
+    for user in ("alice", "bob"):
+        assert find_listing(user) == [item for item in programs[user] if cluster.layout.get_shard(item.id)][:LIMIT]
+    # Only the index of bob is new.
+    assert gateway.request_counts[ListPrograms] == 1
+    for name in cluster.groups[1][:2]:
+        cluster.simulator.start_node(name)
+    assert cluster.wait_until_ready()
+    gateway.expected_missing_shards = []
+    assert [find_listing(user) for user in USERS] == [programs[user][:LIMIT] for user in USERS]
+
+
+def test_dashboards_that_open_together_fill_few_indexes_at_a_time(cluster):
+    gateway, call, open_counts = get_gateway(cluster), get_gateway(cluster).backend.call, [0]
+
+    async def count_open_listings(replicas, request, response_type):
+        open_counts.append(open_counts[-1] + isinstance(request, ListPrograms))
+        response = await call(replicas, request, response_type)
+        open_counts.append(open_counts[-1] - isinstance(request, ListPrograms))
+        return response
+
+    gateway.backend.call = count_open_listings
+    listings = run_tasks(cluster, [gateway.find_programs(ListPrograms(f"user-{rank}", LIMIT)) for rank in range(60)])
+    assert listings[-1] == [] and max(open_counts) == 2 * program_index.MAX_CONCURRENT_FILL_COUNT

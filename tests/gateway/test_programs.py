@@ -1,3 +1,4 @@
+import asyncio
 import json
 
 import httpx
@@ -43,9 +44,22 @@ def test_long_poll_returns_at_final_state_or_timeout(gateway, executor):
     gateway.cluster.add_program(PROGRAM_ID)
     assert gateway.alice.get(PROGRAM_PATH, params={"wait_s": 0.05}).json()["state"] == "queued"
     poll = executor.submit(gateway.alice.get, PROGRAM_PATH, params={"wait_s": 1e9})
-    wait_until(lambda: len(gateway.cluster.list_requests(GetProgram)) > 3)
+    wait_until(lambda: len(gateway.cluster.list_requests(GetProgram)) > 8)
     gateway.cluster.update_program(PROGRAM_ID, state="completed")
     assert poll.result().json()["state"] == "completed"
+    assert [request.wait_ms for request in gateway.cluster.list_requests(GetProgram)][-1] == 4000
+
+
+def test_long_poll_notices_a_closed_connection_during_a_long_wait_at_the_shard(gateway):
+    async def hold_long_wait(request, replicas):
+        return await asyncio.Future() if request.wait_ms > 1000 else gateway.cluster.programs[PROGRAM_ID]
+
+    gateway.cluster.add_program(PROGRAM_ID)
+    gateway.cluster._get_program = hold_long_wait
+    connection = gateway.send_raw(format_request("GET", f"{PROGRAM_PATH}?wait_s=60"))
+    wait_until(lambda: len(gateway.cluster.list_requests(GetProgram)) == 2)
+    connection.close()
+    wait_until(lambda: gateway.state.streams.total == 0)
 
 
 @pytest.mark.parametrize("state", ["running", "completed"])

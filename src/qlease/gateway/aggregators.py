@@ -9,18 +9,24 @@ import logging
 import math
 import zlib
 from collections.abc import Awaitable, Callable
+from functools import partial
+from types import NoneType
 from typing import Any, Final
 
 import msgspec
 
 from qlease.gateway.backend import Backend, mark_exception_retrieved
+from qlease.gateway.monitoring.health import SharedFetch
 from qlease.model.errors import UnavailableError
+from qlease.protocol.catalog_api import User
 from qlease.protocol.layout import get_coordinator
 from qlease.protocol.ledger_api import ListPrograms
 
 # An aggregator that has not answered a read is pinged at this interval.
 PING_INTERVAL_S: Final = 0.5
 PING_TIMEOUT_S: Final = 1.0
+# The next aggregator would have to fill the index of each user from every shard, so a busy one gets longer.
+INDEX_PING_TIMEOUT_S: Final = 3.0
 # After a failed ping, reads go to the next coordinator's aggregator for this long.
 SUSPENSION_S: Final = 30.0
 # Longer than any read's own timeout.
@@ -30,9 +36,7 @@ logger = logging.getLogger(__name__)
 
 
 class ReadNodeHealth(msgspec.Struct, frozen=True, tag=True):
-    """-> bytes, the JSON object of `/statusz` without the gateway's own fields. `max_age_s` allows an older one."""
-
-    max_age_s: float | None = None
+    """-> bytes, the JSON object of `/statusz` without the gateway's own fields."""
 
 
 class ReadSummary(msgspec.Struct, frozen=True, tag=True):
@@ -40,23 +44,31 @@ class ReadSummary(msgspec.Struct, frozen=True, tag=True):
 
     user: str | None
     has_replicas: bool
-    max_age_s: float | None = None
 
 
 class ReadListing(msgspec.Struct, frozen=True, tag=True):
-    """-> list[bytes] | None, as `ProgramIndex.find_programs`."""
+    """-> EncodedListing | None, as `ProgramIndex.find_programs`."""
 
     request: ListPrograms
-    is_background: bool = False
+
+
+class ReadOverview(msgspec.Struct, frozen=True, tag=True):
+    """-> Overview, for a dashboard whose last one had `tag`. It may take `wait_ms`, so it is not resent before that."""
+
+    user: User
+    owner_filter: str | None
+    tag: str
+    has_unfinished: bool
+    wait_ms: int = 1000
 
 
 class Ping(msgspec.Struct, frozen=True, tag=True):
     """-> None."""
 
 
-AggregatedRead = ReadNodeHealth | ReadSummary | ReadListing | Ping
+AggregatedRead = ReadNodeHealth | ReadSummary | ReadListing | ReadOverview | Ping
 # Each kind of read has other aggregators, as far as there are gateways.
-_GATEWAY_INDEXES: Final = {ReadNodeHealth: 0, ReadSummary: 1, ReadListing: 2}
+_GATEWAY_INDEXES: Final = {ReadNodeHealth: 0, ReadSummary: 1, ReadListing: 2, ReadOverview: 2}
 
 
 class AggregatorClient:
@@ -67,9 +79,11 @@ class AggregatorClient:
         self._backend = backend
         self._answer_read = answer_read
         self._suspended_until: dict[str, float] = {}
+        self._pings: dict[tuple[str, float], SharedFetch[None]] = {}
 
     async def read(self, request: AggregatedRead, response_type: Any) -> Any:
         loop = asyncio.get_running_loop()
+        ping_timeout_s = INDEX_PING_TIMEOUT_S if isinstance(request, ReadListing | ReadOverview) else PING_TIMEOUT_S
         for name in self._list_aggregators(request):
             if name == self._name:
                 break
@@ -78,7 +92,7 @@ class AggregatorClient:
             call = loop.create_task(self._backend.client.call([name], request, response_type, timeout_s=READ_TIMEOUT_S))
             call.add_done_callback(mark_exception_retrieved)
             try:
-                if await self._wait_while_alive(name, call):
+                if await self._wait_while_alive(name, call, ping_timeout_s):
                     return call.result()
             finally:
                 call.cancel()
@@ -96,15 +110,19 @@ class AggregatorClient:
         start = _GATEWAY_INDEXES[type(request)] % layout.gateway_count * count
         names = layout.list_gateways()[start : start + count]
         key = get_coordinator(self._name) or 0
-        if isinstance(request, ReadListing):
-            key = zlib.crc32((request.request.user or "").encode())
+        match request:
+            case ReadListing(ListPrograms(user=user)) | ReadOverview(owner_filter=user):
+                key = zlib.crc32((user or "").encode())
         return names[key % count :] + names[: key % count]
 
-    async def _wait_while_alive(self, name: str, call: asyncio.Task[Any]) -> bool:
+    async def _wait_while_alive(self, name: str, call: asyncio.Task[Any], ping_timeout_s: float) -> bool:
         """Return whether `call` has ended. It may be slow because a shard is, so only a failed ping gives it up."""
         while not (await asyncio.wait([call], timeout=PING_INTERVAL_S))[0]:
+            send_ping = partial(self._backend.client.call, [name], Ping(), NoneType, ping_timeout_s)
             try:
-                await self._backend.client.call([name], Ping(), None, timeout_s=PING_TIMEOUT_S)
+                await self._pings.setdefault(
+                    (name, ping_timeout_s), SharedFetch(send_ping, PING_INTERVAL_S)
+                ).get_value()
             except UnavailableError:
                 return call.done()
         return True

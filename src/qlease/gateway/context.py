@@ -2,16 +2,23 @@
 
 import asyncio
 import re
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import hdrs, web
 
-from qlease.gateway.aggregators import AggregatedRead, AggregatorClient, ReadListing, ReadNodeHealth, ReadSummary
-from qlease.gateway.backend import Backend
+from qlease.gateway.aggregators import (
+    AggregatedRead,
+    AggregatorClient,
+    ReadListing,
+    ReadNodeHealth,
+    ReadOverview,
+    ReadSummary,
+)
+from qlease.gateway.backend import Backend, mark_exception_retrieved
 from qlease.gateway.listing import ProgramLister
 from qlease.gateway.middleware.authentication import Authenticator, Identity
 from qlease.gateway.middleware.bodies import decode_body, read_body
@@ -22,11 +29,11 @@ from qlease.gateway.middleware.turns import ContentCache, TurnQueue
 from qlease.gateway.monitoring.health import HealthMonitor
 from qlease.gateway.monitoring.metrics import GatewayMetrics
 from qlease.gateway.monitoring.nodes import NodeMonitor
-from qlease.gateway.monitoring.poll_interval import PollInterval
 from qlease.gateway.monitoring.steps import StepCollector
 from qlease.gateway.monitoring.summary import SummaryEncoder
 from qlease.gateway.options import GatewayOptions
-from qlease.gateway.program_index import ProgramIndex
+from qlease.gateway.overview import OverviewBuilder
+from qlease.gateway.program_index import EncodedListing, ProgramIndex
 from qlease.gateway.submission.batches import BatchSubmitter
 from qlease.gateway.submission.compile_queue import CompileQueue
 from qlease.gateway.submission.estimates import Estimator
@@ -42,15 +49,18 @@ from qlease.model.program import FIRST_ATTEMPT_HEADER
 from qlease.protocol.catalog_api import User
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import Layout
+from qlease.protocol.ledger_api import ListPrograms
 from qlease.runtime.processes.pool import JobTimeoutError, ProcessPool
 from qlease.runtime.rpc.client import AsyncRequestClient
 
 T = TypeVar("T")
 
-# The longest single wait at a shard. Between waits a handler notices a closed connection or a revoked token.
+# A handler that waits for a shard notices a closed connection or a revoked token within this time.
 WAIT_SLICE_MS = 1000
 # After a larger chunk of a request body, the next one waits for a turn.
 MAX_UNQUEUED_CHUNK_BYTES = 64 * 1024
+# A listing encodes and frees this many programs in one turn of the event loop.
+PROGRAMS_PER_TURN = 500
 
 
 class Gateway:
@@ -65,8 +75,11 @@ class Gateway:
         self.health = HealthMonitor(self.backend)
         self.lister = ProgramLister(self.backend, self.health)
         self.program_index = ProgramIndex(self.backend, self.lister)
-        self.summaries, self.poll_interval = SummaryEncoder(), PollInterval()
+        self.summaries = SummaryEncoder()
         self.aggregators = AggregatorClient(options.node_name, self.backend, self.answer_read)
+        self.overviews = OverviewBuilder(
+            self.aggregators, self.health, self.summaries, self.program_index, self.list_shards
+        )
         self.steps = StepCollector(layout, options.probe_client)
         self.rate_limiter = RateLimiter(limits.requests_per_second, limits.request_burst)
         self.streams = Quota("open streams and long polls", limits.max_open_streams_per_user, limits.max_open_streams)
@@ -90,17 +103,29 @@ class Gateway:
 
     async def answer_read(self, request: AggregatedRead) -> object:
         match request:
-            case ReadNodeHealth(max_age_s):
-                return await self.nodes.encoded_health.get_value(max_age_s)
-            case ReadSummary(user, has_replicas, max_age_s):
-                status = self.health.cluster_status.get_value(max_age_s)
+            case ReadNodeHealth():
+                return await self.nodes.encoded_health.get_value()
+            case ReadSummary(user, has_replicas):
+                status = self.health.cluster_status.get_value()
                 if not has_replicas:
                     return self.summaries.encode_summary(await status, [], [], user)
                 parts = await asyncio.gather(status, self.health.replicas.get_value(), self.nodes.services.get_value())
                 return self.summaries.encode_summary(*parts, user)
-            case ReadListing(listing, is_background):
-                return await self.program_index.find_programs(listing, is_background)
+            case ReadListing(listing):
+                return await self.program_index.find_programs(listing)
+            case ReadOverview():
+                return await self.overviews.build_overview(request)
         return None
+
+    async def list_shards(self, user: User, request: ListPrograms, allows_partial: bool) -> EncodedListing:
+        """Ask every shard for `request`, and encode the programs in the turns of `user`."""
+        programs, missing_shards = await self.lister.list_programs(request, allows_partial)
+        encoded: list[bytes] = []
+        while programs:
+            await self.turns.wait_for_turn(user)
+            encoded += map(msgspec.json.encode, programs[:PROGRAMS_PER_TURN])
+            del programs[:PROGRAMS_PER_TURN]
+        return EncodedListing(encoded, missing_shards)
 
     def encode_own_fields(self) -> bytes:
         """Return the JSON object that this gateway adds to an aggregator's answer."""
@@ -214,6 +239,17 @@ class Call:
         if self.user.role == "admin" and identity.user.role != "admin":
             raise UnavailableError(f"user {self.user.name} lost the admin role during this request; send it again")
         self.identity = identity
+
+    async def await_with_revalidation(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        """Return the result of `coroutine`, and call `revalidate` every `WAIT_SLICE_MS` until then."""
+        task = asyncio.create_task(coroutine)
+        task.add_done_callback(mark_exception_retrieved)
+        try:
+            while not (await asyncio.wait([task], timeout=WAIT_SLICE_MS / 1000))[0]:
+                await self.revalidate()
+            return task.result()
+        finally:
+            task.cancel()
 
 
 def _is_first_attempt(request: web.Request) -> bool:

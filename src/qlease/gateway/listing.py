@@ -2,7 +2,7 @@
 
 import asyncio
 import heapq
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any, NamedTuple
 
 import msgspec
@@ -34,11 +34,14 @@ class ProgramLister:
         self._backend = backend
         self._health = health
 
-    async def list_programs(self, request: ListPrograms, allows_partial: bool) -> Listing:
+    async def list_programs(
+        self, request: ListPrograms, allows_partial: bool, skipped_shards: Collection[int] = ()
+    ) -> Listing:
         """Return the newest programs. Raise `UnavailableError` if all shards fail, or any without `allows_partial`."""
         programs: list[ProgramStatus] = []
         all_shards = range(len(self._backend.shard_replicas))
-        shards, limit, before = list(all_shards), request.limit, request.before
+        shards = [shard for shard in all_shards if shard not in skipped_shards]
+        limit, before = request.limit, request.before
         while (missing_count := limit - len(programs)) > 0:
             count = compute_page_size(missing_count, len(shards))
             page_request = msgspec.structs.replace(request, shard_count=len(all_shards), limit=count, before=before)

@@ -1,4 +1,4 @@
-"""Chooses how often the dashboards of one gateway refresh, so that their cost does not grow with their number."""
+"""Chooses how often the dashboards of one aggregator refresh, so that their cost does not grow with their number."""
 
 import asyncio
 from collections import deque

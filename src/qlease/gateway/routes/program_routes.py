@@ -9,16 +9,17 @@ from msgspec import Meta
 
 from qlease.gateway.aggregators import ReadListing
 from qlease.gateway.context import WAIT_SLICE_MS, Call, Route
-from qlease.gateway.listing import Listing
 from qlease.gateway.middleware.bodies import decode_query
 from qlease.gateway.middleware.responses import build_json_response
+from qlease.gateway.program_index import EncodedListing
 from qlease.gateway.routes.downloads import send_program
 from qlease.gateway.submission.refusals import convert_refusal
 from qlease.model.program import FINAL_STATES, ProgramStatus
 from qlease.protocol.ledger_api import CancelProgram, DeleteProgram, GetProgram, ListPrograms
 
-# A listing encodes and frees this many programs in one turn of the event loop.
-PROGRAMS_PER_TURN = 500
+# Each wait costs a shard a read barrier, so the waits of one long poll double up to this. If the connection to the
+# shard breaks, a wait is repeated only after its end.
+MAX_WAIT_SLICE_MS = 4000
 
 
 class ProgramQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -55,14 +56,16 @@ async def get_program(call: Call) -> web.StreamResponse:
     wait_s = min(decode_query(call.request.query, ProgramQuery).wait_s, call.gateway.limits.max_wait_s)
     if not wait_s:
         return await send_program(call, await fetch_program(call))
-    deadline = time.monotonic() + wait_s
+    deadline, slice_ms = time.monotonic() + wait_s, WAIT_SLICE_MS
     with call.gateway.streams.hold(call.user.name):
         while True:
             remaining_ms = max(0, round((deadline - time.monotonic()) * 1000))
-            status = await fetch_program(call, min(remaining_ms, WAIT_SLICE_MS))
+            fetch = fetch_program(call, min(remaining_ms, slice_ms))
+            status = await (fetch if slice_ms == WAIT_SLICE_MS else call.await_with_revalidation(fetch))
             await call.revalidate()
-            if status.state in FINAL_STATES or remaining_ms <= WAIT_SLICE_MS:
+            if status.state in FINAL_STATES or remaining_ms <= slice_ms:
                 break
+            slice_ms = min(2 * slice_ms, MAX_WAIT_SLICE_MS)
     return await send_program(call, status)
 
 
@@ -78,22 +81,12 @@ async def list_programs(call: Call) -> web.Response:
     While a shard is down, return 503, or with `partial` the other shards' programs and its index in `missing_shards`.
     A page exceeds `limit` only to include programs from before 0.6.0 that have the same time.
     """
-    body = await encode_listing(call, decode_query(call.request.query, ListQuery))
-    return web.Response(body=body, content_type="application/json")
-
-
-async def encode_listing(call: Call, query: ListQuery, is_background: bool = False) -> bytes:
-    """With `is_background`, the listing may wait longer for others with which it shares its requests."""
-    request, listing = ListPrograms(call.owner_filter, query.limit, query.before, query.unfinished), Listing([], [])
-    encoded = await call.gateway.aggregators.read(ReadListing(request, is_background), list[bytes] | None)
-    if encoded is None:
-        encoded, listing = [], await call.gateway.lister.list_programs(request, query.partial)
-    programs, missing_shards = listing
-    while programs:
-        await call.gateway.turns.wait_for_turn(call.user)
-        encoded.append(msgspec.json.encode(programs[:PROGRAMS_PER_TURN])[1:-1])
-        del programs[:PROGRAMS_PER_TURN]
-    return b'{"programs":[%b],"missing_shards":%b}' % (b",".join(encoded), msgspec.json.encode(missing_shards))
+    query = decode_query(call.request.query, ListQuery)
+    request = ListPrograms(call.owner_filter, query.limit, query.before, query.unfinished)
+    listing = await call.gateway.aggregators.read(ReadListing(request), EncodedListing | None)
+    if listing is None or (listing.missing_shards and not query.partial):
+        listing = await call.gateway.list_shards(call.user, request, query.partial)
+    return web.Response(body=listing.encode_json(), content_type="application/json")
 
 
 async def cancel_program(call: Call) -> web.StreamResponse:

@@ -74,7 +74,10 @@ class Session {
     let headers;
     const options = { token: this.token, signal: this.signal, readHeaders: (value) => (headers = value) };
     const parts = await gateways.fetchJson(`v1/dashboard?tag=${this.overview.tag}&unfinished=${Boolean(this.listing.nextPage)}`, options);
-    if (parts.health.outages.length) throw new Error("another gateway may have a leader");
+    if (parts.health?.outages.length) throw new Error("another gateway may have a leader");
+    // A number stands for the program at that index in the last listings.
+    const known = this.overview.listings?.flatMap((listing) => listing.programs);
+    for (const listing of parts.listings ?? []) listing.programs = listing.programs.map((item) => (typeof item === "number" ? known[item] : item));
     const intervalMs = 1000 * Number(headers.get("Qlease-Poll-Interval") ?? 1);
     const pacing = { tag: headers.get("Qlease-Tag") ?? "", intervalMs, expiresAt: performance.now() + intervalMs + OVERVIEW_MARGIN_MS };
     const { health, cluster, links, processors, listings } = Object.assign(this.overview, parts, pacing);
