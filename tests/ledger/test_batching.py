@@ -132,3 +132,39 @@ def test_small_programs_lengthen_the_report_interval_less_than_large_ones(execut
         submit_mirror_program(cluster, (0, 1), gate_count=8, executions=executions)
     assert cluster.simulator.wait_until(lambda: len(leader.state.live_runs) == 12, 5 * SECOND)
     assert (leader._leases.batcher.pacing == choose_pacing(0, 0, 0)) == is_paced_as_idle
+
+
+def start_long_runs(cluster, run_count):
+    leader = cluster.simulator.get_node("ledger-0-c0")
+    for _ in range(run_count):
+        submit_mirror_program(cluster, (0, 1), gate_count=100, executions=30)
+    assert cluster.simulator.wait_until(lambda: len(leader.state.live_runs) == run_count, 5 * SECOND)
+    return leader
+
+
+@pytest.mark.parametrize(("run_count", "min_interval_ms", "max_interval_ms"), [(1, 10, 15), (10, 50, 100)])
+def test_slow_leader_of_several_runs_batches_for_longer(monkeypatch, run_count, min_interval_ms, max_interval_ms):
+    cluster, join_reports = create_cluster(coordinator_count=1), ReportJoiner.join_reports
+    leader = start_long_runs(cluster, run_count)
+    assert leader._leases.batcher.pacing.report_interval_ns < 30 * MILLISECOND
+
+    def join_slowly(*arguments):
+        cluster.simulator.hosts["ledger-0-c0"].process.local_time_ns += run_count * MILLISECOND // 2 + MILLISECOND
+        return join_reports(*arguments)
+
+    monkeypatch.setattr(ReportJoiner, "join_reports", join_slowly)
+    cluster.simulator.run_for(2 * SECOND)
+    assert min_interval_ms <= leader._leases.batcher.pacing.report_interval_ns / MILLISECOND <= max_interval_ms
+
+
+def test_missed_deadline_does_not_keep_a_busy_shard_at_the_pacing_of_an_idle_one():
+    cluster = create_cluster(coordinator_count=1)
+    program = generate_mirror_program(Random(1), (2, 3), 60, pinned=True, executions=4)
+    job = cluster.submit(msgspec.structs.replace(program.submission, deadline_s=1.5))
+    leader = cluster.simulator.get_node("ledger-0-c0")
+    assert cluster.simulator.wait_until(lambda: leader.state.live_runs, 5 * SECOND)
+    leader.state.programs[job.id].record.submitted_us -= 2_000_000
+    for _ in range(12):
+        submit_mirror_program(cluster, (0, 1), gate_count=100, executions=3)
+    assert cluster.simulator.wait_until(lambda: len(leader.state.live_runs) == 13, SECOND)
+    assert leader._leases.batcher.pacing.report_interval_ns > 15 * MILLISECOND

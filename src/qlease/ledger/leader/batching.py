@@ -12,7 +12,7 @@ from qlease.ledger.finality import MAX_UNAPPLIED_NS
 from qlease.ledger.leader.report_queue import ReportQueue
 from qlease.ledger.state.commands import ConfirmCommit, Sweep, encode_command
 from qlease.ledger.state.machine import LedgerState
-from qlease.model.time_units import MILLISECOND
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.node import Environment
 from qlease.protocol.pacing import BUSIEST_PACING, ShardPacing, choose_pacing
 from qlease.raft.replica import Replica
@@ -33,6 +33,11 @@ FINAL_OPERATION_COUNT: Final = 128
 ROUND_MARGIN_NS: Final = 10 * MILLISECOND
 # For at least this long, a new leader logs as promptly as an idle one, because reports and requests have waited for it.
 RECOVERY_NS: Final = 250 * MILLISECOND
+# Most of a leader's time is a cost per batch. So once it applies entries for more than this share of its time, which is
+# about a third of its load, each run lengthens the intervals by up to this factor more; see journal/leader-cost.md.
+TARGET_APPLY_SHARE: Final = 0.06
+MAX_RUN_FACTOR: Final = 4
+APPLY_SHARE_WINDOW_NS: Final = SECOND
 
 
 class ReportBatcher:
@@ -52,6 +57,8 @@ class ReportBatcher:
         self._max_unapplied_bytes: float = INITIAL_UNAPPLIED_BYTES
         self._apply_time_ns = replica.apply_time_ns
         self.proposed_ns = environment.read_clock()
+        # The moving average of the share of time in `replica.apply_time_ns`, and its last sample with the clock.
+        self._apply_share, self._apply_sample_ns = 0.0, (replica.apply_time_ns, self.proposed_ns)
         self._recovered_ns = self.proposed_ns + RECOVERY_NS
         self.pacing = self.update_pacing(0, 0)
 
@@ -74,6 +81,7 @@ class ReportBatcher:
 
     def update_pacing(self, run_count: float, worker_count: int, program_count: int = 0) -> ShardPacing:
         self.queue.worker_count = worker_count
+        run_count *= min(max(self._update_apply_share() / TARGET_APPLY_SHARE, 1), MAX_RUN_FACTOR)
         self.pacing = choose_pacing(run_count, worker_count, self.latency_ns, program_count)
         if self._environment.read_clock() < self._recovered_ns:
             self.pacing = choose_pacing(0, 0, 0)._replace(report_interval_ns=self.pacing.report_interval_ns)
@@ -118,6 +126,15 @@ class ReportBatcher:
         self._replica.propose(encode_command(sweep), self._record_latency)
         if self.pacing == BUSIEST_PACING:
             self._replica.end_batch_interval()
+
+    def _update_apply_share(self) -> float:
+        """The entries of a backlog are full already, and later reports would only delay its end. It does not count."""
+        last_apply_ns, last_clock_ns = self._apply_sample_ns
+        apply_ns, clock_ns = self._apply_sample_ns = self._replica.apply_time_ns, self._environment.read_clock()
+        if not self.has_backlog:
+            busy_ns = self._apply_share * APPLY_SHARE_WINDOW_NS + apply_ns - last_apply_ns
+            self._apply_share = busy_ns / (APPLY_SHARE_WINDOW_NS + clock_ns - last_clock_ns)
+        return self._apply_share
 
     def _is_finishing(self) -> bool:
         """Return whether the shard is nearly idle, and a report may be the last of its program."""

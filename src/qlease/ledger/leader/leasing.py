@@ -41,7 +41,7 @@ from qlease.storage.job_queue import NEVER
 
 TICK_NS = 25 * MILLISECOND
 STALL_CHECK_INTERVAL_NS = 500 * MILLISECOND
-DEADLINE_HORIZON_NS = 3 * STALL_CHECK_INTERVAL_NS
+DEADLINE_HORIZON_US = 3 * STALL_CHECK_INTERVAL_NS // 1000
 # A worker decodes a grant in one step, so it takes no further plan at this cost. A plan costs one more for each edge.
 MAX_PLAN_COST = 512
 MIN_PLAN_COST = 16
@@ -228,12 +228,12 @@ class LeaseService:
         return catch_up_ns if is_behind else min(timeouts.sweep_ns, catch_up_ns)
 
     def _update_pacing(self) -> None:
-        """Admission checks a deadline against the pacing of an idle shard, so near one the runs do not count."""
-        programs, horizon_us = self._state.live_runs.values(), self._state.record.time_us + DEADLINE_HORIZON_NS // 1000
-        deadlines = ((item.record.submitted_us, item.compiled.demand.deadline_s) for item in programs)
-        is_urgent = any(time_s is not None and start_us + 1e6 * time_s < horizon_us for start_us, time_s in deadlines)
+        """Admission checks a deadline against the pacing of an idle shard, so just before one no run counts."""
+        programs, now_us = self._state.live_runs.values(), self._state.record.time_us
+        deadlines = ((item.record.submitted_us - now_us, item.compiled.demand.deadline_s) for item in programs)
+        is_urgent = any(time_s and 0 < start_us + 1e6 * time_s < DEADLINE_HORIZON_US for start_us, time_s in deadlines)
         weights = (compute_run_weight(program.progress.total_count, self.batcher.latency_ns) for program in programs)
-        oldest_us = self._state.record.time_us - RATE_WINDOW_NS // 1000
+        oldest_us = now_us - RATE_WINDOW_NS // 1000
         recent = takewhile(lambda item: item.record.submitted_us > oldest_us, reversed(self._state.programs.values()))
         run_count, program_count = (0, 0) if is_urgent else (sum(weights), len(list(recent)))
         self.batcher.update_pacing(run_count, len(self._programs_by_worker), program_count)
