@@ -5,10 +5,12 @@ import signal
 import subprocess
 import sys
 import threading
+from types import SimpleNamespace
 
 import pytest
 
 import qlease
+from qlease.cli import output
 from qlease.cli.main import main
 from qlease.model.batch import build_batch_status
 from qlease.model.program import PointRange
@@ -161,6 +163,27 @@ def test_retention_prints_a_change_that_a_shard_lacks(start_gateway, run_command
     gateway = start_gateway((200, {"retention_s": 0.25, "requested_retention_s": None}))
     stdout = run_command("retention", "--url", gateway.url)[1]
     assert "for 0.25 s after" in stdout and "change to none has not reached" in stdout
+
+
+@pytest.mark.parametrize(("retention_s", "expected"), [(7_776_000, "90 days"), (3600, "1 hour"), (90, "90 s")])
+def test_retention_is_printed_in_its_largest_unit(start_gateway, run_command, retention_s, expected):
+    gateway = start_gateway((200, {"retention_s": retention_s, "requested_retention_s": retention_s}))
+    assert f"for {expected} after" in run_command("retention", "--url", gateway.url)[1]
+
+
+@pytest.mark.parametrize("group", [(), ("cluster",), ("user",), ("archive",), ("testbed",)])
+def test_help_truncates_no_summary(run_command, group):
+    summaries = run_command(*group, "--help")[1].partition("Commands:")[2]
+    assert summaries and "..." not in summaries
+
+
+@pytest.mark.parametrize("is_terminal", [True, False])
+def test_slow_start_is_reported_only_at_a_terminal(monkeypatch, is_terminal):
+    is_written = threading.Event()
+    monkeypatch.setattr(output, "_SLOW_START_S", 0)
+    monkeypatch.setattr(sys, "stderr", SimpleNamespace(isatty=lambda: is_terminal, write=lambda _: is_written.set()))
+    with output.report_slow_start():
+        assert is_written.wait(60 if is_terminal else 0.1) == is_terminal
 
 
 def test_batch_without_its_first_program_is_found_and_is_never_complete(start_gateway, run_command):

@@ -135,15 +135,22 @@ def set_retention(
             retention_s, requested_s = retention["retention_s"], retention["requested_retention_s"]
         else:
             client.set_retention(retention_s)
-    print(f"Finished programs are kept {_format_period(retention_s)}")
+    if retention_s is None:
+        print("Finished programs are kept until their owner deletes them")
+    else:
+        print(f"Finished programs are kept for {format_period(retention_s)} after submission")
     if requested_s != retention_s:
-        print(
-            f"A change to {'none' if requested_s is None else f'{requested_s:,.10g} s'} has not reached every shard yet"
-        )
+        print(f"A change to {format_period(requested_s)} has not reached every shard yet")
 
 
-def _format_period(period_s: float | None) -> str:
-    return "until their owner deletes them" if period_s is None else f"for {period_s:,.10g} s after submission"
+def format_period(period_s: float | None) -> str:
+    """Return `period_s` in the largest unit that divides it."""
+    if period_s is None:
+        return "none"
+    for name, unit_s in (("day", 86_400), ("hour", 3600), ("minute", 60)):
+        if period_s and period_s % unit_s == 0:
+            return f"{period_s / unit_s:,.0f} {name}{'s' * (period_s != unit_s)}"
+    return f"{period_s:,.10g} s"
 
 
 def parse_period(period: str) -> float | None:

@@ -1,5 +1,7 @@
 """Assembles the subcommands of `qlease`."""
 
+import inspect
+import re
 from typing import Annotated
 
 import typer
@@ -50,4 +52,14 @@ def build_app() -> typer.Typer:
     )
     for module in COMMAND_MODULES:
         module.register_commands(app)
+    _set_summaries(app)
     return app
+
+
+def _set_summaries(app: typer.Typer) -> None:
+    """List each command with its docstring's first sentence, which Click would truncate to one line."""
+    for command in app.registered_commands:
+        command.short_help = re.split(r"(?<=\.)\s", inspect.getdoc(command.callback) or "")[0]
+    for group in app.registered_groups:
+        if group.typer_instance is not None:
+            _set_summaries(group.typer_instance)

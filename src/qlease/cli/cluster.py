@@ -24,7 +24,7 @@ from qlease.cli.cluster_options import (
     open_handle,
 )
 from qlease.cli.options import JsonOption
-from qlease.cli.output import print_json, print_table
+from qlease.cli.output import print_json, print_table, report_slow_start
 from qlease.model.errors import QleaseError
 from qlease.protocol.low_disk import describe_low_disks
 from qlease.protocol.outage import describe_unwritable_disks, is_unwritable
@@ -72,7 +72,8 @@ def start_local_cluster(
         use_tls=use_tls,
         restart=restart,
     )
-    cluster = start_cluster(data_directory, options)
+    with report_slow_start():
+        cluster = start_cluster(data_directory, options)
     layout = cluster.layout
     nodes = cluster.list_nodes()
     for reason in cluster.exit_reasons.values():

@@ -1,7 +1,10 @@
 """Text and JSON output of the client commands. Users' text is printed as text, never as markup or control codes."""
 
+import sys
+import threading
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -14,6 +17,20 @@ if TYPE_CHECKING:
 
 _MAX_OUTCOME_COUNT = 16
 _BAR_WIDTH = 30
+_SLOW_START_S = 12
+
+
+@contextmanager
+def report_slow_start() -> Iterator[None]:
+    """Tell a user at a terminal why a cluster's start may take longer than `_SLOW_START_S`."""
+    message = "Still starting. The first start on a machine compiles the devices, which can take a minute.\n"
+    timer = threading.Timer(_SLOW_START_S, sys.stderr.write, [message])
+    if sys.stderr.isatty():
+        timer.start()
+    try:
+        yield
+    finally:
+        timer.cancel()
 
 
 def print_json(value: object) -> None:

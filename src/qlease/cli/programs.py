@@ -84,9 +84,11 @@ def rerun_program(
     if output_directory is not None:
         repeated.save(output_directory)
     output.print_status(repeated.status, as_json)
-    differences = rerun.list_differences(saved, repeated)
-    verdict = f"differs in {', '.join(differences)} from" if differences else "has the timing and the counts of"
-    print(f"This run {verdict} the record of qlease {rerun.get_provenance(saved).version}.", file=sys.stderr)
+    record = f"the record of qlease {rerun.get_provenance(saved).version}"
+    if differences := rerun.list_differences(saved, repeated):
+        print(f"This run differs from {record} in: {', '.join(differences)}.", file=sys.stderr)
+    else:
+        print(f"This run has the timing and the counts of {record}.", file=sys.stderr)
     check_completion(repeated.status)
 
 

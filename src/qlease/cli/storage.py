@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from qlease.cli import options, output
-from qlease.cli.admin import parse_period
+from qlease.cli.admin import format_period, parse_period
 from qlease.model.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -71,7 +71,7 @@ def _print_archive(report: "ArchiveReport") -> None:
     if report.url is None:
         print("No archive is set, so finished programs stay on the coordinators' disks")
     else:
-        print(f"Finished programs move to {report.url} from {report.after_s:,.10g} s after their submission")
+        print(f"Finished programs move to {report.url} from {format_period(report.after_s)} after their submission")
     if report.url is not None or report.byte_count:
         size = f"{report.byte_count / _MIB:,.1f} MiB"
         print(f"Archived: {report.program_count:,} programs and {report.tombstone_count:,} tombstones in {size}")

@@ -95,7 +95,10 @@ def open_cluster(url: str | None, testbed: str | None, submission: Submission) -
     if url:
         with Client(url) as client:
             if testbed is not None and client.get_testbed() != choose_testbed(testbed).spec:
-                raise InvalidInputError(f"the cluster at {url} has another testbed than --testbed {testbed}")
+                raise InvalidInputError(
+                    f"the cluster at {client.urls[0]} has another testbed than --testbed {testbed}; "
+                    "omit that option, or omit --url and unset QLEASE_URL"
+                )
             yield client
         return
 
@@ -107,7 +110,9 @@ def open_cluster(url: str | None, testbed: str | None, submission: Submission) -
     choice = choose_testbed("reference" if testbed is None else testbed)
     (compile_batch if submission.point_count else compile_submission)(submission, Testbed(choice.spec))
     print_testbed(choice, "cluster")
-    with LocalCluster(choice.spec) as client:
+    with output.report_slow_start():
+        cluster = LocalCluster(choice.spec)
+    with cluster as client:
         yield client
 
 

@@ -118,7 +118,7 @@ class _Loader:
                 continue
             match = _INSTRUCTION.match(text)
             if match is None:
-                raise InvalidInputError(f"expected a Stim instruction, found {quote_text(text)}")
+                raise InvalidInputError(f"expected a Stim instruction or an OPENQASM line, found {quote_text(text)}")
             name, arguments, targets, text = match[1].upper(), match[2], match[3].split(), match[4]
             if (name == "REPEAT") != text.startswith("{"):
                 raise InvalidInputError("a block must have the form 'REPEAT count {'")

@@ -1,4 +1,4 @@
-"""The devices of `engine=kernel`: event loops over arrays, which Numba compiles.
+"""The devices' kernels: event loops over arrays, which Numba compiles.
 
 One worker, the *controller*, hosts the link generators and computes every declared time ahead of the clock. It streams
 that schedule to the *executors*, which host the processors. They measure, exchange the bits through the relays, check
