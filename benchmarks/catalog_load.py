@@ -480,7 +480,7 @@ def measure_window(cluster, duration_s):
 
 def print_placement_quality(cluster):
     leader = cluster.get_leader().leader
-    tables = [node.scheduler.keeper.table for node in cluster.list_schedulers() or [leader]]
+    tables = [node.scheduler.reconciler.table for node in cluster.list_schedulers() or [leader]]
     loads = np.concatenate([item.utilization for item in leader.list_loads()])
     programs = [program for table in tables for program in table.list_running() if not program.is_guest]
     hop_count = statistics.mean(program.plan.footprint.mean_hop_count for program in programs)

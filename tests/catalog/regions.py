@@ -44,7 +44,7 @@ class RegionalCluster(SimulatedCluster):
         return self.simulator.get_node(self.find_leader(self.groups[0])).state
 
     def get_dispatcher(self, region):
-        return self.simulator.get_node(self.find_scheduler(region)).scheduler.keeper.dispatcher
+        return self.simulator.get_node(self.find_scheduler(region)).scheduler.reconciler.dispatcher
 
     def submit_now(self, submission, user="ada", **options):
         """Return the job once it is accepted or refused."""

@@ -15,12 +15,12 @@ from qlease.runtime.processes.pool_child import LONG_JOB_NICENESS
 pytestmark = pytest.mark.cluster
 
 
-def run_with_pool(scenario):
+def run_with_pool(exercise_pool):
     async def run_scenario():
         pool = ProcessPool("tests.runtime.pool_jobs:run_job", 1, memory_limit_bytes=256 << 20)
         await pool.start()
         try:
-            await scenario(pool)
+            await exercise_pool(pool)
         finally:
             await pool.close()
 
@@ -28,7 +28,7 @@ def run_with_pool(scenario):
 
 
 def test_results_and_errors_come_from_one_low_priority_child():
-    async def scenario(pool):
+    async def exercise_pool(pool):
         pid = await pool.run(b"pid", 60)
         assert psutil.Process(int(pid)).nice() == min(19, os.nice(0) + 12)
         payloads = [b"", b"a", bytes(10 << 20)]
@@ -38,7 +38,7 @@ def test_results_and_errors_come_from_one_low_priority_child():
         assert raised.value.retry_after_s == 2
         assert await pool.run(b"pid", 60) == pid
 
-    run_with_pool(scenario)
+    run_with_pool(exercise_pool)
 
 
 @pytest.mark.parametrize(
@@ -51,18 +51,18 @@ def test_results_and_errors_come_from_one_low_priority_child():
     ],
 )
 def test_failed_child_is_replaced(payload, timeout_s, error_type, message):
-    async def scenario(pool):
+    async def exercise_pool(pool):
         pid = await pool.run(b"pid", 60)
         with pytest.raises(error_type, match=message):
             await pool.run(payload, timeout_s)
         assert await pool.run(b"pid", 60) != pid
         assert not psutil.pid_exists(int(pid))
 
-    run_with_pool(scenario)
+    run_with_pool(exercise_pool)
 
 
 def test_cancellation_kills_the_job_and_close_fails_the_rest():
-    async def scenario(pool):
+    async def exercise_pool(pool):
         jobs = [asyncio.create_task(pool.run(payload, 600)) for payload in (b"sleep", b"pid", b"sleep", b"pid")]
         await asyncio.sleep(0.05)
         jobs[0].cancel()
@@ -73,25 +73,25 @@ def test_cancellation_kills_the_job_and_close_fails_the_rest():
                 await job
         assert not psutil.pid_exists(pid)
 
-    run_with_pool(scenario)
+    run_with_pool(exercise_pool)
 
 
 def test_a_long_job_continues_at_a_lower_priority_and_the_next_job_does_not_inherit_it():
-    async def scenario(pool):
+    async def exercise_pool(pool):
         pid, niceness = await pool.run(b"pid", 60), int(await pool.run(b"niceness", 60))
         for _ in range(2):
             assert int(await pool.run(b"compute", 60)) == min(niceness + LONG_JOB_NICENESS, 19)
             assert int(await pool.run(b"niceness", 60)) == niceness
         assert await pool.run(b"pid", 60) == pid
 
-    run_with_pool(scenario)
+    run_with_pool(exercise_pool)
 
 
 def test_children_are_forks_of_one_server_which_is_replaced_when_it_dies():
     async def find_server(pool):
         return psutil.Process(int(await pool.run(b"pid", 60))).parent()
 
-    async def scenario(pool):
+    async def exercise_pool(pool):
         server = await find_server(pool)
         assert server.ppid() == os.getpid()
         descriptor_count = server.num_fds() + psutil.Process().num_fds()
@@ -107,7 +107,7 @@ def test_children_are_forks_of_one_server_which_is_replaced_when_it_dies():
             await job
         assert await find_server(pool) != server
 
-    run_with_pool(scenario)
+    run_with_pool(exercise_pool)
 
 
 def test_target_that_cannot_be_imported_fails_the_start():
@@ -116,7 +116,7 @@ def test_target_that_cannot_be_imported_fails_the_start():
 
 
 def test_stopped_child_and_stopped_fork_server_are_continued():
-    async def scenario(pool):
+    async def exercise_pool(pool):
         child = psutil.Process(int(await pool.run(b"pid", 60)))
         child.suspend()
         assert await pool.run(b"pid", 20) == b"%d" % child.pid
@@ -126,11 +126,11 @@ def test_stopped_child_and_stopped_fork_server_are_continued():
                 await pool.run(b"crash", 60)
             assert psutil.Process(int(await pool.run(b"pid", 60))).parent() == server
 
-    run_with_pool(scenario)
+    run_with_pool(exercise_pool)
 
 
 def test_fork_server_that_cannot_be_continued_is_replaced(monkeypatch):
-    async def scenario(pool):
+    async def exercise_pool(pool):
         (server := psutil.Process(int(await pool.run(b"pid", 60))).parent()).suspend()
         monkeypatch.setattr(pool_module, "SERVER_TIMEOUT_S", 0.5)
         monkeypatch.setattr(pool_module, "_continue_process", lambda pid: "D" if pid == server.pid else "R")
@@ -139,11 +139,11 @@ def test_fork_server_that_cannot_be_continued_is_replaced(monkeypatch):
                 await pool.run(b"crash", 60)
             assert psutil.Process(int(await pool.run(b"pid", 60))).parent() != server
 
-    run_with_pool(scenario)
+    run_with_pool(exercise_pool)
 
 
 def test_pause_is_not_running_time(monkeypatch):
-    async def scenario(pool):
+    async def exercise_pool(pool):
         child = psutil.Process(int(await pool.run(b"pid", 60)))
         child.suspend()
         job = asyncio.create_task(pool.run(b"nap", 3))
@@ -153,14 +153,14 @@ def test_pause_is_not_running_time(monkeypatch):
         assert await job == b"nap"
 
     monkeypatch.setattr(running_time, "MAX_STEP_S", 0.25)
-    run_with_pool(scenario)
+    run_with_pool(exercise_pool)
 
 
 def test_jobs_fail_while_no_child_can_start_and_run_afterwards(monkeypatch):
     async def fail_fork(*_arguments):
         raise OSError("no memory")
 
-    async def scenario(pool):
+    async def exercise_pool(pool):
         monkeypatch.setattr(pool_module, "RESPAWN_DELAY_S", 0.01)
         async with asyncio.timeout(60):
             with monkeypatch.context() as patch:
@@ -171,4 +171,4 @@ def test_jobs_fail_while_no_child_can_start_and_run_afterwards(monkeypatch):
                     await pool.run(b"a", 60)
             assert await pool.run(b"a", 60) == b"a"
 
-    run_with_pool(scenario)
+    run_with_pool(exercise_pool)

@@ -63,11 +63,11 @@ class Loopback:
         return node
 
 
-def run_on_loopback(scenario):
+def run_on_loopback(exercise_runners):
     async def run_scenario():
         with contextlib.ExitStack() as stack:
             async with asyncio.timeout(60):
-                await scenario(Loopback(stack))
+                await exercise_runners(Loopback(stack))
 
     uvloop.run(run_scenario())
 
@@ -91,7 +91,7 @@ def test_payloads_arrive_in_order_and_a_client_gets_responses(tmp_path, use_tls)
     credentials = create_tls_credentials(tmp_path / "tls") if use_tls else PLAINTEXT
     payloads = [b"x", bytes(range(256)) * 20_000, *(b"%d" % index for index in range(1000))]
 
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         server = await loopback.start_node("server", credentials)
         client = await loopback.start_node("client", credentials, is_listening=False)
         for payload in payloads:
@@ -102,11 +102,11 @@ def test_payloads_arrive_in_order_and_a_client_gets_responses(tmp_path, use_tls)
         server.runner.send("client", b"response")
         await wait_until(lambda: client.received == [("server", b"response")])
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 def test_end_of_a_peer_is_reported_after_its_last_payload():
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         receiver, sender = await loopback.start_node("a"), await loopback.start_node("b")
         receiver.runner.network.handle_disconnection = receiver.received.append
         sender.runner.send("a", b"payload")
@@ -114,7 +114,7 @@ def test_end_of_a_peer_is_reported_after_its_last_payload():
         sender.runner.close()
         await wait_until(lambda: receiver.received == [("b", b"payload"), "b"])
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 @pytest.mark.parametrize("mismatch", ["secret", "authority", "plaintext"])
@@ -126,18 +126,18 @@ def test_peer_with_other_credentials_delivers_nothing(tmp_path, mismatch):
         "plaintext": NodeCredentials(own.secret),
     }[mismatch]
 
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         receiver, sender = await loopback.start_node("a", own), await loopback.start_node("b", credentials)
         sender.runner.send("a", b"payload")
         await wait_until(lambda: sender.runner.network.dropped_write_count)
         assert receiver.received == []
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 @pytest.mark.parametrize("data", [b"GET / HTTP/1.1\r\n\r\n", HEADER.pack(513), HEADER.pack(0), encode_frame(b"\xc1")])
 def test_malformed_handshake_closes_only_that_connection(data):
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         receiver, sender = await loopback.start_node("a"), await loopback.start_node("b")
         reader, writer = await asyncio.open_connection("127.0.0.1", loopback.addresses["a"][1])
         writer.write(data)
@@ -147,22 +147,22 @@ def test_malformed_handshake_closes_only_that_connection(data):
         sender.runner.send("a", b"valid")
         await wait_until(lambda: receiver.received == [("b", b"valid")])
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 def test_malformed_payload_closes_the_connection_and_the_peer_redials(caplog):
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         receiver, sender = await loopback.start_node("a"), await loopback.start_node("b")
         sender.runner.send("a", b"malformed")
         await wait_until(lambda: "closed a connection" in caplog.text)
         await wait_until(lambda: receiver.received, lambda: sender.runner.send("a", b"valid"))
         assert receiver.received[0] == ("b", b"valid")
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 def test_unexpected_exception_stops_the_node_before_it_sends():
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         receiver, sender = await loopback.start_node("a"), await loopback.start_node("b")
         sender.runner.send("a", b"defect")
         with pytest.raises(KeyError, match="defect"):
@@ -170,11 +170,11 @@ def test_unexpected_exception_stops_the_node_before_it_sends():
         await wait_until(lambda: not sender.runner.network.connections)
         assert sender.received == []
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 def test_restarted_peer_is_redialed_at_its_new_address():
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         sender = await loopback.start_node("sender")
         for _ in range(2):
             receiver = await loopback.start_node("receiver")
@@ -184,11 +184,11 @@ def test_restarted_peer_is_redialed_at_its_new_address():
             assert tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == USER_TIMEOUT_MS
             receiver.runner.close()
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 def test_buffer_for_a_paused_peer_is_bounded_and_delivery_resumes():
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         receiver, sender = await loopback.start_node("a"), await loopback.start_node("b")
         await wait_until(lambda: receiver.received, lambda: sender.runner.send("a", b"first"))
         (inbound,), (outbound,) = receiver.runner.network.connections, sender.runner.network.connections
@@ -202,13 +202,13 @@ def test_buffer_for_a_paused_peer_is_bounded_and_delivery_resumes():
         inbound.transport.resume_reading()
         await wait_until(lambda: receiver.received[-1] == ("b", b"last"), lambda: sender.runner.send("a", b"last"))
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 def test_simultaneous_dials_lose_nothing_and_idle_connections_close(monkeypatch):
     monkeypatch.setattr(network, "IDLE_TIMEOUT_S", 0.3)
 
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         first, second = await loopback.start_node("a"), await loopback.start_node("b")
         first.runner.send("b", b"1")
         second.runner.send("a", b"2")
@@ -216,12 +216,12 @@ def test_simultaneous_dials_lose_nothing_and_idle_connections_close(monkeypatch)
         assert (first.received, second.received) == ([("b", b"2")], [("a", b"1")])
         await wait_until(lambda: not first.runner.network.connections and not second.runner.network.connections)
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 @pytest.mark.parametrize("coalescing_ns", [0, SECOND])
 def test_send_to_self_and_deadline_both_advance_the_node(coalescing_ns):
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         node = await loopback.start_node("a", is_listening=False)
         node.runner.coalescing_ns = coalescing_ns
         node.deadline_ns = deadline_ns = time.monotonic_ns() + 20 * MILLISECOND
@@ -231,11 +231,11 @@ def test_send_to_self_and_deadline_both_advance_the_node(coalescing_ns):
         assert node.received == [("a", b"own")]
         assert len(node.advance_times_ns) <= 3
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 def test_node_that_is_always_due_still_receives():
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         receiver, sender = await loopback.start_node("a"), await loopback.start_node("b")
         receiver.advance = lambda: 0
         receiver.runner.wake()
@@ -243,7 +243,7 @@ def test_node_that_is_always_due_still_receives():
         await wait_until(lambda: receiver.received and receiver.runner.wake_count > 100)
         assert receiver.received == [("b", b"payload")]
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 @contextlib.contextmanager
@@ -264,7 +264,7 @@ def drop_inbound_packets(tcp_socket):
 
 
 def test_silent_connection_is_replaced_in_both_directions():
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         first, second = await loopback.start_node("a"), await loopback.start_node("b")
         await wait_until(lambda: second.received, lambda: first.runner.send("b", b"before"))
         (inbound,) = second.runner.network.connections
@@ -274,7 +274,7 @@ def test_silent_connection_is_replaced_in_both_directions():
             await wait_until(lambda: first.received)
         assert first.received == [("b", b"response")]
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 async def connect_through_inbox(sender, receiver):
@@ -290,7 +290,7 @@ async def connect_through_inbox(sender, receiver):
 
 @pytest.mark.parametrize(("sender_has_inbox", "receiver_has_inbox"), [(True, True), (True, False), (False, True)])
 def test_small_payloads_bypass_the_socket_only_if_both_peers_have_an_inbox(sender_has_inbox, receiver_has_inbox):
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         receiver = await loopback.start_node("a", has_inbox=receiver_has_inbox)
         sender = await loopback.start_node("b", has_inbox=sender_has_inbox)
         connection = await connect_through_inbox(sender, receiver)
@@ -307,11 +307,11 @@ def test_small_payloads_bypass_the_socket_only_if_both_peers_have_an_inbox(sende
         await wait_until(lambda: large in receiver.received and small in receiver.received)
         assert {payload for _, payload in receiver.received} == {b"first", large[1], small[1]}
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 def test_payloads_that_overflow_an_inbox_arrive_once_through_the_socket():
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         receiver, sender = [await loopback.start_node(name, has_inbox=True) for name in "ab"]
         (await connect_through_inbox(sender, receiver)).transport.resume_reading()
         expected = [("b", b"%04d" % index * (1 + index % 1100)) for index in range(2000)]
@@ -320,11 +320,11 @@ def test_payloads_that_overflow_an_inbox_arrive_once_through_the_socket():
         await wait_until(lambda: len(set(receiver.received)) > len(expected))
         assert sorted(item for item in receiver.received if item[1] != b"first") == expected
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 def test_restarted_peer_gets_its_own_inbox_and_no_descriptor_leaks():
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         sender = await loopback.start_node("sender", has_inbox=True)
         descriptor_counts = set()
         for _ in range(3):
@@ -337,11 +337,11 @@ def test_restarted_peer_gets_its_own_inbox_and_no_descriptor_leaks():
             await wait_until(lambda: not sender.runner.network.connections)
         assert len(descriptor_counts) == 1
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 def test_errors_of_payloads_from_an_inbox_are_handled_like_those_from_a_socket():
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         receiver, first, second = [await loopback.start_node(name, has_inbox=True) for name in "abc"]
         await connect_through_inbox(first, receiver)
         first.runner.send("a", b"malformed")
@@ -354,12 +354,12 @@ def test_errors_of_payloads_from_an_inbox_are_handled_like_those_from_a_socket()
             await receiver.runner.wait_for_failure()
         assert ("c", b"after the defect") not in receiver.received
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 @pytest.mark.parametrize("is_old_host_dialer", [False, True])
 def test_open_connection_of_a_replaced_host_is_closed(is_old_host_dialer):
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         peer, old_host, other = [await loopback.start_node(name) for name in ("peer", "moved", "other")]
         epochs = {}
         peer.runner.network.get_epoch = lambda name: epochs.get(name, 0)
@@ -372,7 +372,7 @@ def test_open_connection_of_a_replaced_host_is_closed(is_old_host_dialer):
         await wait_until(lambda: not old_host.runner.network.connections)
         assert [connection.peer_name for connection in peer.runner.network.connections] == ["other"]
 
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)
 
 
 def test_hanging_name_lookups_do_not_delay_other_peers(monkeypatch):
@@ -384,7 +384,7 @@ def test_hanging_name_lookups_do_not_delay_other_peers(monkeypatch):
             raise socket.gaierror
         return look_up(host, *arguments, flags=flags, **options)
 
-    async def scenario(loopback):
+    async def exercise_runners(loopback):
         sender, receiver = await loopback.start_node("a"), await loopback.start_node("b")
         for index in range(40):
             loopback.addresses[f"dead-{index}"] = ("missing.invalid", 1)
@@ -396,4 +396,4 @@ def test_hanging_name_lookups_do_not_delay_other_peers(monkeypatch):
             released.set()
 
     monkeypatch.setattr(socket, "getaddrinfo", hang_for_missing_host)
-    run_on_loopback(scenario)
+    run_on_loopback(exercise_runners)

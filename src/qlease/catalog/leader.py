@@ -6,7 +6,7 @@ import statistics
 from msgspec.structs import replace
 
 from qlease.catalog.controllers.archive import reconcile_archive_policy
-from qlease.catalog.controllers.leader_programs import LeaderKeeper
+from qlease.catalog.controllers.leader_programs import LeaderReconciler
 from qlease.catalog.controllers.retention import reconcile_retention
 from qlease.catalog.controllers.round_trip_monitor import RoundTripMonitor
 from qlease.catalog.controllers.shards import POLL_INTERVAL_PER_SHARD_NS, POLL_WAIT_MS, ShardFollower
@@ -168,7 +168,7 @@ class CatalogLeader:
         return self.directory.backlog if self.directory else self._get_scheduler().measure_backlog()
 
     def renew_admissions(self, program_ids: list[str]) -> None:
-        (self.directory or self._get_scheduler().keeper).renew_admissions(program_ids)
+        (self.directory or self._get_scheduler().reconciler).renew_admissions(program_ids)
 
     def read_time_s(self) -> float:
         return self._replica.read_log_time() / SECOND
@@ -233,18 +233,23 @@ class CatalogLeader:
             has_deadline = program.demand.deadline_s is not None
             if has_deadline and self._is_awaiting_round_trips:
                 return True
-            has_quota = keeper.table.get_user(program.user).max_active_programs is not None
+            has_quota = reconciler.table.get_user(program.user).max_active_programs is not None
             needs_sampling_programs = has_quota or (has_deadline and program.demand.sampling_cost_s > 0)
-            return needs_sampling_programs and (self.is_awaiting_shards or keeper.is_fetching_sampling_programs)
+            return needs_sampling_programs and (self.is_awaiting_shards or reconciler.is_fetching_sampling_programs)
 
         layout = self.layout
-        keeper = LeaderKeeper(layout, self._replica, self.state, self.client, Network(model), policy)
-        keeper.dispatcher.capacity.running_limit = self.running_limit
+        reconciler = LeaderReconciler(layout, self._replica, self.state, self.client, Network(model), policy)
+        reconciler.dispatcher.capacity.running_limit = self.running_limit
         self.scheduler = Scheduler(
-            self.environment, layout, keeper, self.refusal_log, compute_status_delay_ns(layout), is_awaiting_measurement
+            self.environment,
+            layout,
+            reconciler,
+            self.refusal_log,
+            compute_status_delay_ns(layout),
+            is_awaiting_measurement,
         )
-        self._restoration.add_task(keeper.restore_programs(list(self.state.programs.values())))
-        return keeper.shards
+        self._restoration.add_task(reconciler.restore_programs(list(self.state.programs.values())))
+        return reconciler.shards
 
     @property
     def _is_awaiting_round_trips(self) -> bool:
@@ -296,7 +301,7 @@ class CatalogLeader:
 
     def _measure_conditions(self, statuses: list[tuple[int, ShardStatus]]) -> ClusterConditions:
         if self.scheduler is not None:
-            running_count = self.scheduler.keeper.table.running_count
+            running_count = self.scheduler.reconciler.table.running_count
         else:
             running_count = sum(record.placement is not None for record in self.state.programs.values())
         should_shed = self._update_running_limit(statuses, running_count)

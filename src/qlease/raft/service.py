@@ -37,7 +37,7 @@ class GetCommittedPosition(msgspec.Struct, frozen=True, tag=True):
 
 
 class TransferLeadership(msgspec.Struct, frozen=True, tag=True):
-    """Answered by any replica -> bool: whether it leads and has started a handover to another voter."""
+    """Answered by any replica -> bool: whether it leads and has started a leadership transfer to another voter."""
 
 
 class GetRecoveryStatus(msgspec.Struct, frozen=True, tag=True):

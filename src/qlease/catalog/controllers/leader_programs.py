@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Sequence
 
-from qlease.catalog.controllers.programs import ProgramKeeper
+from qlease.catalog.controllers.programs import ProgramReconciler
 from qlease.catalog.controllers.shards import ShardFollower, build_lost_program
 from qlease.catalog.state.entry import CatalogEntry
 from qlease.catalog.state.machine import CatalogState, PutProgram, RemovePrograms, encode_command
@@ -21,7 +21,7 @@ from qlease.scheduler.reservations.program import ScheduledProgram
 _REMOVAL_DELAY_S = 0.2
 
 
-class LeaderKeeper(ProgramKeeper):
+class LeaderReconciler(ProgramReconciler):
     """A program has no record while it is sampled, so a new leader learns of those from the shards."""
 
     def __init__(

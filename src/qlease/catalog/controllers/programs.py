@@ -35,7 +35,7 @@ _DEADLINE_PROGRESS_STEP = 0.005
 _logger = logging.getLogger(__name__)
 
 
-class ProgramKeeper(abc.ABC):
+class ProgramReconciler(abc.ABC):
     """The table changes at once, so the next decision sees it. A shard learns of a change only after it commits.
 
     `needs_dispatch` is set whenever a waiting program may have become able to start.

@@ -4,7 +4,7 @@ import contextlib
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 
-from qlease.catalog.controllers.programs import ProgramKeeper
+from qlease.catalog.controllers.programs import ProgramReconciler
 from qlease.catalog.planning.tasks import TaskQueue
 from qlease.catalog.refusal_log import RefusalLog
 from qlease.model.errors import ProgramRefusedError, QleaseError
@@ -34,13 +34,13 @@ class DecisionQueue:
     """Each decision is a task."""
 
     def __init__(
-        self, environment: Environment, keeper: ProgramKeeper, admission: Admission, refusal_log: RefusalLog
+        self, environment: Environment, reconciler: ProgramReconciler, admission: Admission, refusal_log: RefusalLog
     ) -> None:
         self.tasks = TaskQueue()
         self.refusal_counts: Counter[str] = Counter()
         self.refusal_log = refusal_log
         self._environment = environment
-        self._keeper = keeper
+        self._reconciler = reconciler
         self._admission = admission
         self._is_dispatching = False
         self._backlog_since_ns: int | None = None
@@ -51,8 +51,8 @@ class DecisionQueue:
 
     @property
     def _is_dispatch_due(self) -> bool:
-        table = self._keeper.table
-        is_needed = self._keeper.needs_dispatch and (table.waiting_count > 0 or table.deadline_count > 0)
+        table = self._reconciler.table
+        is_needed = self._reconciler.needs_dispatch and (table.waiting_count > 0 or table.deadline_count > 0)
         return is_needed and not self._is_dispatching
 
     def run_tasks(self) -> None:
@@ -97,7 +97,7 @@ class DecisionQueue:
         if isinstance(error, ProgramRefusedError):
             resource = error.resource or "infeasible"
             self.refusal_counts[resource] += 1
-            self.refusal_log.add_refusal(user, resource, self._keeper.read_time_s(), error.message)
+            self.refusal_log.add_refusal(user, resource, self._reconciler.read_time_s(), error.message)
 
     def _run_steps(self) -> None:
         end_ns = self._environment.read_clock() + _MAX_TURN_NS
@@ -116,7 +116,7 @@ class DecisionQueue:
     def _admit_program(
         self, programs: Sequence[ScheduledProgram], callback: Callable[[ProgramRefusedError | None], None]
     ) -> Steps[None]:
-        keeper, first, now_s = self._keeper, programs[0], self._keeper.read_time_s()
+        reconciler, first, now_s = self._reconciler, programs[0], self._reconciler.read_time_s()
         for program in programs:
             program.admitted_at_s = now_s
         try:
@@ -125,9 +125,9 @@ class DecisionQueue:
         except ProgramRefusedError as error:
             callback(error)
         else:
-            keeper.renew_admissions(program.id for program in programs)
-            if len(programs) > 1 or (not first.is_running and keeper.dispatcher.is_interactive(first)):
-                keeper.request_dispatch()
+            reconciler.renew_admissions(program.id for program in programs)
+            if len(programs) > 1 or (not first.is_running and reconciler.dispatcher.is_interactive(first)):
+                reconciler.request_dispatch()
             callback(None)
 
     def _estimate_program(
@@ -140,15 +140,17 @@ class DecisionQueue:
             callback(error)
         else:
             wait_s = 0.0 if blocker is None else self._admission.estimate_queue_wait_s(program)
-            keeper, conditions = self._keeper, self._admission.conditions
+            reconciler, conditions = self._reconciler, self._admission.conditions
             commit_ns = conditions.commit_latency_ns
             callback(
-                build_estimate(keeper.dispatcher.network, demand, plan, keeper.table.running_load, wait_s, commit_ns)
+                build_estimate(
+                    reconciler.dispatcher.network, demand, plan, reconciler.table.running_load, wait_s, commit_ns
+                )
             )
 
     def _dispatch_programs(self) -> Steps[None]:
-        self._keeper.needs_dispatch = False
-        yield from self._keeper.dispatcher.dispatch_programs(self._keeper.read_time_s())
+        self._reconciler.needs_dispatch = False
+        yield from self._reconciler.dispatcher.dispatch_programs(self._reconciler.read_time_s())
         self._is_dispatching = False
 
     @contextlib.contextmanager

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from qlease.catalog.controllers.programs import ProgramKeeper
+from qlease.catalog.controllers.programs import ProgramReconciler
 from qlease.catalog.planning.decisions import DecisionQueue
 from qlease.catalog.planning.reports import Backlog, ClusterConditions, DeviceLoads, DeviceState, ProgramCounts
 from qlease.catalog.refusal_log import RefusalLog
@@ -47,14 +47,14 @@ class Scheduler:
         self,
         environment: Environment,
         layout: Layout,
-        keeper: ProgramKeeper,
+        reconciler: ProgramReconciler,
         refusal_log: RefusalLog,
         status_delay_ns: int,
         is_awaiting_measurement: Callable[[ScheduledProgram], bool],
     ) -> None:
-        self.keeper = keeper
-        self.admission = Admission(keeper.dispatcher, layout.shard_count, keeper.memory)
-        self.decisions = DecisionQueue(environment, keeper, self.admission, refusal_log)
+        self.reconciler = reconciler
+        self.admission = Admission(reconciler.dispatcher, layout.shard_count, reconciler.memory)
+        self.decisions = DecisionQueue(environment, reconciler, self.admission, refusal_log)
         self.other_backlog = Backlog()
         self._environment = environment
         self._layout = layout
@@ -91,11 +91,11 @@ class Scheduler:
 
     def apply_conditions(self, cluster: ClusterConditions, elapsed_s: float) -> None:
         """Run one tick. Timeouts of programs advance by `elapsed_s`."""
-        keeper, dispatcher, conditions = self.keeper, self.keeper.dispatcher, self.admission.conditions
+        reconciler, dispatcher, conditions = self.reconciler, self.reconciler.dispatcher, self.admission.conditions
         capacity = dispatcher.capacity
         capacity.running_limit = capacity.compute_share(cluster.running_limit)
         if cluster.should_shed:
-            dispatcher.shed_programs(keeper.read_time_s())
+            dispatcher.shed_programs(reconciler.read_time_s())
         dispatcher.priority_offsets.update_offsets()
         backlog, sampler_count = self.measure_backlog(), max(len(self._layout.list_samplers()), 1)
         backlog.add_backlog(self.other_backlog)
@@ -106,35 +106,35 @@ class Scheduler:
         conditions.commit_latency_ns = cluster.commit_latency_ns
         conditions.capacity = self._measure_capacity(cluster)
         if not cluster.is_isolated:
-            keeper.timeouts.fail_overdue_programs(elapsed_s)
+            reconciler.timeouts.fail_overdue_programs(elapsed_s)
         dispatcher.avoided_processors = cluster.avoided_processors
-        keeper.needs_dispatch = True
+        reconciler.needs_dispatch = True
 
     def set_devices(self, devices: DeviceState) -> None:
         if devices == self._devices:
             return
-        self._devices, keeper = devices, self.keeper
+        self._devices, reconciler = devices, self.reconciler
 
         def can_continue(program_id: str, footprint: Footprint) -> bool:
             if not devices.shard_exclusions:
                 return False
-            processors, links = devices.shard_exclusions[keeper.get_shard_index(program_id)]
+            processors, links = devices.shard_exclusions[reconciler.get_shard_index(program_id)]
             return processors.isdisjoint(footprint.processors.tolist()) and links.isdisjoint(
                 footprint.resources.tolist()
             )
 
-        network = Network(keeper.dispatcher.network.model, *devices.excluded)
-        keeper.dispatcher.set_network(network, keeper.read_time_s(), can_continue)
-        keeper.needs_dispatch = True
+        network = Network(reconciler.dispatcher.network.model, *devices.excluded)
+        reconciler.dispatcher.set_network(network, reconciler.read_time_s(), can_continue)
+        reconciler.needs_dispatch = True
 
     def measure_backlog(self) -> Backlog:
-        sampling = self.keeper.sampling
-        programs = [program for program in self.keeper.table.programs.values() if not program.is_guest]
+        sampling = self.reconciler.sampling
+        programs = [program for program in self.reconciler.table.programs.values() if not program.is_guest]
         disk_bytes = estimate_disk_bytes([program.demand for program in programs] + sampling.list_demands())
         return Backlog(disk_bytes + estimate_circuit_bytes(programs), sampling.sum_costs_s(), dict(sampling.counts))
 
     def count_programs(self) -> ProgramCounts:
-        table = self.keeper.table
+        table = self.reconciler.table
         guest_counts = Counter(program.user for program in table.list_running() if program.is_guest)
         return ProgramCounts(
             table.active_counts - guest_counts,
@@ -148,7 +148,7 @@ class Scheduler:
 
     def measure_loads(self) -> DeviceLoads:
         """A link between two regions counts for that of its first end."""
-        table, network = self.keeper.table, self.keeper.dispatcher.network
+        table, network = self.reconciler.table, self.reconciler.dispatcher.network
         load, processors = table.running_load, network.own_processors
         links = np.flatnonzero(np.isin(network.link_ends[:, 0], processors))
         counts = Counter(
@@ -167,8 +167,8 @@ class Scheduler:
         """Return the smoothed goodput of this scheduler's programs while links or workers are saturated."""
         if cluster.goodput is None:
             return None
-        capacity, table = self.keeper.dispatcher.capacity, self.keeper.table
-        loads = table.running_load.utilization[self.keeper.dispatcher.network.own_links]
+        capacity, table = self.reconciler.dispatcher.capacity, self.reconciler.table
+        loads = table.running_load.utilization[self.reconciler.dispatcher.network.own_links]
         # Between a program's end and its successor's start, the dispatcher is not full.
         is_at_limit = table.waiting_count > 0 and table.running_count >= _SATURATED_SHARE * capacity.running_limit
         is_full = capacity.check_running_count() is not None
@@ -187,10 +187,10 @@ class Scheduler:
             self.decisions.check_admission(request.user, request.may_be_short)
             reply.send(None)
             return
-        keeper, programs = self.keeper, _list_programs(request)
+        reconciler, programs = self.reconciler, _list_programs(request)
 
         def send_placements() -> None:
-            placements = list(filter(None, map(keeper.find_first_placement, programs)))
+            placements = list(filter(None, map(reconciler.find_first_placement, programs)))
             reply.send(next(iter(placements), None) if isinstance(request, AdmitProgram) else placements)
 
         def handle_error(error: QleaseError | None) -> None:
@@ -204,19 +204,19 @@ class Scheduler:
 
         def commit_programs(_: object) -> None:
             # The later programs of a batch are placed while its admission commits, so they are in the next entry.
-            read_again = functools.partial(keeper.read_records, send_placements, lambda: reply.redirect(None))
+            read_again = functools.partial(reconciler.read_records, send_placements, lambda: reply.redirect(None))
             on_commit = read_again if len(programs) > 1 else send_placements
-            keeper.commit_admission(programs, request.caller_token_hash, on_commit, handle_error)
+            reconciler.commit_admission(programs, request.caller_token_hash, on_commit, handle_error)
 
         if self._is_awaiting_measurement(programs[0]) or self._is_memory_unknown(programs):
             reply.redirect(None)
         else:
-            keeper.authorize_caller(request.caller_token_hash, request.user)
+            reconciler.authorize_caller(request.caller_token_hash, request.user)
             self._queue_call(reply, functools.partial(self.decisions.admit_program, programs), commit_programs)
 
     def _is_memory_unknown(self, programs: Sequence[ScheduledProgram]) -> bool:
         is_large = sum(program.memory_bytes for program in programs) > _MAX_UNMEASURED_BYTES
-        return is_large and not all(self.keeper.memory.is_measured(self._layout.get_shard(p.id)) for p in programs)
+        return is_large and not all(self.reconciler.memory.is_measured(self._layout.get_shard(p.id)) for p in programs)
 
     def _queue_call(
         self, reply: Reply, add_task: Callable[[Callable[[Any], None]], None], send_result: Callable[[Any], None]

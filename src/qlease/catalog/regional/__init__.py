@@ -2,7 +2,7 @@
 
 node       stands by for its region, or runs its `planning.scheduler`
 session    commits that scheduler's changes in batches through the catalog's leader, and receives the others'
-keeper     passes a program that spans regions from one to the next
+reconciler passes a program that spans regions from one to the next
 directory  the leader's side: assigns each region to a live node, and sums what the regions report
 adoption   the leader's side: finds the programs that no region knows
 """

@@ -11,8 +11,8 @@ from qlease.catalog.planning.reports import ClusterConditions
 from qlease.catalog.planning.scheduler import Scheduler
 from qlease.catalog.planning.tasks import run_steps
 from qlease.catalog.refusal_log import RefusalLog
-from qlease.catalog.regional.keeper import RegionalKeeper
 from qlease.catalog.regional.messages import SYNC_INTERVAL_NS, RegionReport, RegionUpdate
+from qlease.catalog.regional.reconciler import RegionalReconciler
 from qlease.catalog.regional.session import RegionSession
 from qlease.catalog.state.regions import AdmissionOutcome, Change
 from qlease.model.errors import UnavailableError
@@ -36,7 +36,7 @@ _REPORT_TICK_COUNT = 2
 _FULL_REPORT_PERIOD = 4
 # A scheduler that cannot reach a shard for this many ticks leaves its region to the standbys for this long.
 _MAX_CUT_TICK_COUNT = 8
-_RESIGNATION_NS = 5 * SECOND
+_STEP_DOWN_NS = 5 * SECOND
 
 _logger = logging.getLogger(__name__)
 
@@ -77,9 +77,9 @@ class SchedulerNode:
             return self.environment.read_clock() + 60 * SECOND
         is_cut = max(self._cut_tick_counts.values(), default=0) >= _MAX_CUT_TICK_COUNT
         if is_cut and self._layout.coordinator_count > 1:
-            _logger.warning("resigning, because a shard that answers the catalog does not answer this node")
+            _logger.warning("stepping down, because a shard that answers the catalog does not answer this node")
             self._close_session()
-            self._open_session(round(_RESIGNATION_NS * self._time_scale))
+            self._open_session(round(_STEP_DOWN_NS * self._time_scale))
         due_ns = self._advance_scheduler(self.scheduler) if self.scheduler else self.environment.read_clock() + SECOND
         return min(due_ns, self._session.advance(), self._client.advance())
 
@@ -92,7 +92,7 @@ class SchedulerNode:
         )
         if self._report_count % _FULL_REPORT_PERIOD != 1:
             return RegionReport(scheduler.measure_backlog(), counts)
-        usage_s = self._keeper.dispatcher.shares.measure_usage_s()
+        usage_s = self._reconciler.dispatcher.shares.measure_usage_s()
         return RegionReport(scheduler.measure_backlog(), counts, scheduler.measure_loads(), usage_s)
 
     def handle_update(self, update: RegionUpdate, changes: list[tuple[Change, AdmissionOutcome | None]]) -> None:
@@ -101,17 +101,17 @@ class SchedulerNode:
             self._users.update((user.name, user) for user in update.users)
         if self.scheduler is None:
             self.scheduler = self._create_scheduler()
-            run_steps(self._keeper.restore_programs(update.records))
+            run_steps(self._reconciler.restore_programs(update.records))
         else:
-            self._keeper.apply_update(update, changes)
-        dispatcher = self._keeper.dispatcher
+            self._reconciler.apply_update(update, changes)
+        dispatcher = self._reconciler.dispatcher
         dispatcher.quota_gate.other_counts = Counter(update.other_counts)
         if update.other_backlog is not None:
             self.scheduler.other_backlog = update.other_backlog
         if update.other_usage_s is not None:
             dispatcher.shares.other_usage_s = update.other_usage_s
         self.scheduler.set_devices(update.devices)
-        self._keeper.pass_waiting_programs(update.idle_regions)
+        self._reconciler.pass_waiting_programs(update.idle_regions)
         if update.conditions is not None:
             self._apply_conditions(self.scheduler, update.conditions)
         if self._is_serving:
@@ -146,18 +146,20 @@ class SchedulerNode:
         """A new client drops the responses to the calls of this scheduler."""
         self._session.close()
         if self.scheduler is not None:
-            self._keeper.abort_admissions()
+            self._reconciler.abort_admissions()
             self.scheduler, self._client = None, create_client(self.environment, self._layout)
 
     def _create_scheduler(self) -> Scheduler:
         environment, layout = self.environment, self._layout
-        keeper = RegionalKeeper(
+        reconciler = RegionalReconciler(
             environment, layout, self._session, self._users, self._client, self._network, self._policy
         )
         # The end of a program reaches its own scheduler, the catalog and this scheduler in turn.
         status_delay_ns = compute_status_delay_ns(layout) + round(3 * SYNC_INTERVAL_NS * self._time_scale)
-        scheduler = Scheduler(environment, layout, keeper, RefusalLog(), status_delay_ns, self._is_awaiting_measurement)
-        self._keeper, keeper.admit_provisional = keeper, scheduler.decisions.admit_reserved_program
+        scheduler = Scheduler(
+            environment, layout, reconciler, RefusalLog(), status_delay_ns, self._is_awaiting_measurement
+        )
+        self._reconciler, reconciler.admit_provisional = reconciler, scheduler.decisions.admit_reserved_program
         return scheduler
 
     def _is_awaiting_measurement(self, program: ScheduledProgram) -> bool:
@@ -166,28 +168,28 @@ class SchedulerNode:
         )
 
     def _apply_conditions(self, scheduler: Scheduler, conditions: ClusterConditions) -> None:
-        self._conditions, keeper = conditions, self._keeper
+        self._conditions, reconciler = conditions, self._reconciler
         self._tick_count += 1
         if conditions.round_trips_ns:
             self._network.model.round_trips.set_values(np.frombuffer(conditions.round_trips_ns, np.int64))
         for shard, status in conditions.memory.items():
-            if not keeper.is_following(shard):
-                keeper.memory.update_shard(shard, status, ())
+            if not reconciler.is_following(shard):
+                reconciler.memory.update_shard(shard, status, ())
         # The leader lists the memory of the shards that it reaches.
         self._cut_tick_counts = {
             shard: self._cut_tick_counts.get(shard, 0) + 1
             for shard in conditions.memory
-            if keeper.is_following(shard) and not keeper.shards[shard].is_reachable
+            if reconciler.is_following(shard) and not reconciler.shards[shard].is_reachable
         }
         scheduler.apply_conditions(conditions, TICK_NS * self._time_scale / SECOND)
 
     def _advance_scheduler(self, scheduler: Scheduler) -> int:
         """Nothing starts before the running limit is known."""
-        keeper, now_ns = self._keeper, self.environment.read_clock()
+        reconciler, now_ns = self._reconciler, self.environment.read_clock()
         due_ns = scheduler.advance() if self._conditions is not None else now_ns + SECOND
-        keeper.remove_departed()
-        for shard in keeper.shards:
-            if keeper.is_following(shard.index):
+        reconciler.remove_departed()
+        for shard in reconciler.shards:
+            if reconciler.is_following(shard.index):
                 due_ns = min(due_ns, shard.renew_poll(now_ns))
         return now_ns if scheduler.decisions.has_work and self._conditions is not None else due_ns
 

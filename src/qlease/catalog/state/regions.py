@@ -167,7 +167,7 @@ class RegionTable:
                     return AdmissionOutcome(error.to_detail())
             case UpdateRecord(record):
                 if (old := self._find_own_record(region, record.program_id)) and old.revision == record.revision:
-                    self._hand_over_record(region, record)
+                    self._transfer_record(region, record)
             case EndRuns(program_ids):
                 for program_id in program_ids:
                     if old := self._find_own_record(region, program_id):
@@ -195,7 +195,7 @@ class RegionTable:
         for other_region in change.other_regions if records else ():
             self._check_queue(other_region, user, change.max_queued_count)
         for record in records:
-            self._hand_over_record(region, record)
+            self._transfer_record(region, record)
         return AdmissionOutcome(None, duplicate_ids)
 
     def _check_queue(self, region: int, user: str, max_count: int) -> None:
@@ -222,7 +222,7 @@ class RegionTable:
         record = self._programs.get(program_id)
         return record if record is not None and record.region == region else None
 
-    def _hand_over_record(self, region: int, record: CatalogEntry) -> None:
+    def _transfer_record(self, region: int, record: CatalogEntry) -> None:
         self._put_record(record if record.region == region else replace(record, revision=self._allocate_revision()))
 
     def _suspend_record(self, record: CatalogEntry) -> None:

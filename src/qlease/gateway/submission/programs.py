@@ -230,8 +230,11 @@ class Submitter:
         request = attempt.request
         if (refusal := await self._fetch_refusal(attempt.program_id)) is None:
             return attempt
-        is_told = request.connection is not None and request.connection.refusal == (attempt.program_id, refusal.time_us)
-        is_later = is_told or refusal.age_s >= self._read_clock() - request.arrived_at
+        is_refusal_delivered = request.connection is not None and request.connection.refusal == (
+            attempt.program_id,
+            refusal.time_us,
+        )
+        is_later = is_refusal_delivered or refusal.age_s >= self._read_clock() - request.arrived_at
         return attempt._replace(seen_refusal_us=refusal.time_us) if is_later else attempt
 
     async def _commit_refusal(self, attempt: SubmissionAttempt) -> ProgramStatus | None:

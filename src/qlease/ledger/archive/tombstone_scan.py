@@ -9,7 +9,7 @@ from qlease.storage.records.rows import MARKER_PREFIX, Row
 # Fewer rows take too little space to be worth a period.
 MIN_PURGED_ROWS = 8192
 _MAX_TOMBSTONES: Final = 4096
-# One disk job purges these. A leader whose job takes too long hands over.
+# One disk job purges these. A leader whose job takes too long transfers leadership.
 _MAX_PURGED_ROWS: Final = 1 << 14
 _BATCH_BYTES: Final = 64 << 10
 

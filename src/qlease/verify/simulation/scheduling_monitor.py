@@ -37,8 +37,8 @@ class SchedulingMonitor:
         yield from (f"the catalog still has {record}" for record in (state.programs.values() if state else ()))
         for name in self._cluster.layout.list_schedulers():
             if (node := self._cluster.simulator.get_node(name)) and node.scheduler:
-                node.scheduler.keeper.dispatcher.validate_state()
-                yield from (f"{name} still has {program_id}" for program_id in node.scheduler.keeper.table.programs)
+                node.scheduler.reconciler.dispatcher.validate_state()
+                yield from (f"{name} still has {program_id}" for program_id in node.scheduler.reconciler.table.programs)
 
     def _sample_state(self) -> None:
         simulator = self._cluster.simulator

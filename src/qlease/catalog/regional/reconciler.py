@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from qlease.catalog.controllers.programs import ProgramKeeper
+from qlease.catalog.controllers.programs import ProgramReconciler
 from qlease.catalog.controllers.shards import ShardFollower
 from qlease.catalog.planning.tasks import run_steps
 from qlease.catalog.regional.messages import RegionUpdate
@@ -48,7 +48,7 @@ class _AwaitedAdmission(NamedTuple):
     on_error: Callable[[QleaseError | None], None]
 
 
-class RegionalKeeper(ProgramKeeper):
+class RegionalReconciler(ProgramReconciler):
     """The node replaces `admit_provisional`, which decides a deadline that another region has admitted first."""
 
     def __init__(
