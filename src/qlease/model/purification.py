@@ -53,10 +53,6 @@ def count_required_slots(round_count: int, is_swapping: bool) -> int:
     return round_count + 1 + is_swapping
 
 
-def count_inputs(round_count: Any) -> Any:
-    return (2 << round_count) - 2
-
-
 def decay_state(state: State, storage_ns: Any, coherence_ns: float) -> State:
     """`storage_ns` is summed over the halves."""
     factor = math.e ** (-storage_ns / coherence_ns)

@@ -18,7 +18,6 @@ class Kind:
     # 6 and 16 mark the reports in ledger logs of format versions 1 and 2.
     GRANT: Final = 7
     HEARTBEAT: Final = 8
-    RESERVATION: Final = 9
     INBOX_ADDRESS: Final = 10
     CATALOG: Final = 14
     OWNERSHIP: Final = 20

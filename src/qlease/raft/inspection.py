@@ -72,14 +72,14 @@ def load_replica(
 
 
 def load_memory_disk(
-    disk: MemoryDisk, create_state_machine: Callable[[RecordStore], Machine], *, committed_only: bool = False
+    disk: MemoryDisk, create_state_machine: Callable[[RecordStore], Machine]
 ) -> LoadedReplica[Machine]:
     """Do what `load_replica` does, for a simulated disk."""
     disk = disk.clone()
     snapshot = read_snapshot(disk)
     log = read_log(disk, snapshot.position if snapshot else Position())
     (table := RecordTable(disk.database)).create_schema()
-    return _replay_log(table, snapshot, log, create_state_machine, committed_only)
+    return _replay_log(table, snapshot, log, create_state_machine, committed_only=False)
 
 
 def copy_replica(directory: str | Path, output_directory: str | Path) -> None:

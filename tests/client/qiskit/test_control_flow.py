@@ -11,7 +11,8 @@ from qiskit.circuit.library import HamiltonianGate, RXGate, UGate
 from qiskit.transpiler import TranspilerError
 
 from qlease.analysis.virtual import VirtualCluster
-from qlease.client.qiskit.backend import CircuitSweep, QleaseBackend, _build_submissions
+from qlease.client.qiskit.backend import QleaseBackend
+from qlease.client.qiskit.sweeps import CircuitSweep, build_submissions
 from qlease.client.sources import load_source
 from qlease.compiler.source import parse_source
 from qlease.model.circuit import Gate, view_int32
@@ -66,7 +67,7 @@ def test_gate_in_a_block_gets_the_value_of_each_job(build_rotation):
         circuit.append(build_rotation(Parameter("theta")), [0])
     circuit.measure(0, 0)
     for angle, expected in ((math.pi, "1"), (0, "0")):
-        (submission,) = _build_submissions(CircuitSweep(circuit, np.array([[angle]]), None))
+        (submission,) = build_submissions(CircuitSweep(circuit, np.array([[angle]]), None))
         assert list_outcomes(submission.source) == [expected]
 
 
@@ -189,14 +190,14 @@ def test_jump_in_a_loop_with_parameters_and_a_custom_gate(jump, expected):
         getattr(circuit, jump)()
         circuit.h(0)
     circuit.measure(0, 0)
-    (submission,) = _build_submissions(CircuitSweep(circuit, np.array([[math.pi]]), None))
+    (submission,) = build_submissions(CircuitSweep(circuit, np.array([[math.pi]]), None))
     assert list_outcomes(submission.source) == [expected]
     circuit.unitary(np.eye(2), 0)
-    (submission,) = _build_submissions(CircuitSweep(circuit, np.array([[math.pi]]), None))
+    (submission,) = build_submissions(CircuitSweep(circuit, np.array([[math.pi]]), None))
     assert list_outcomes(submission.source) == [expected]
     circuit.pauli("Z", [0])
     with pytest.raises(InvalidInputError, match="needs synthesis"):
-        _build_submissions(CircuitSweep(circuit, np.array([[math.pi]]), None))
+        build_submissions(CircuitSweep(circuit, np.array([[math.pi]]), None))
 
 
 def test_jump_on_a_measured_bit_skips_the_rest_of_the_iteration():
@@ -234,7 +235,7 @@ def test_local_name_shadows_no_register_variable_or_parameter(kind, name):
             circuit.x(1)
     circuit.measure(1, 1)
     sweep = CircuitSweep(circuit, np.array([[math.pi], [0]]), None)
-    assert _build_submissions(sweep) == _build_submissions(sweep)
+    assert build_submissions(sweep) == build_submissions(sweep)
     result = QleaseBackend(VirtualCluster("small")).run(circuit, parameter_binds=[{angle: [math.pi, 0]}], ideal=True)
     assert result.result().get_counts() == [{"11": 1024}, {"00": 1024}]
 
@@ -270,7 +271,7 @@ def test_block_that_compose_has_widened_is_refused_when_parameters_are_bound():
         inner.rx(Parameter("theta"), 0)
     circuit.compose(inner, [1], [1, 0], inplace=True)
     with pytest.raises(InvalidInputError, match="cannot export"):
-        _build_submissions(CircuitSweep(circuit, np.array([[1.0]]), None))
+        build_submissions(CircuitSweep(circuit, np.array([[1.0]]), None))
 
 
 @pytest.mark.parametrize("level", range(4))

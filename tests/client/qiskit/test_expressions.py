@@ -11,7 +11,7 @@ from qiskit.circuit import Duration, Parameter, ParameterVector
 from qiskit.circuit.classical import expr, types
 
 from qlease.client.bindings import export_with_bindings
-from qlease.client.qiskit.backend import CircuitSweep, _build_submissions
+from qlease.client.qiskit.sweeps import CircuitSweep, build_submissions
 from qlease.client.sources import load_source
 from qlease.compiler.source import parse_source
 from qlease.model.errors import InvalidInputError
@@ -50,7 +50,7 @@ def test_function_keeps_its_value(method):
 
 def test_negated_divisor_in_a_custom_gate_stays_one_batch_with_the_original_inputs():
     circuit = QuantumCircuit(1).compose(build_custom_rotation(3 / -(A * B)))
-    (submission,) = _build_submissions(CircuitSweep(circuit, np.array([[0.5, 2], [2, 2]]), None))
+    (submission,) = build_submissions(CircuitSweep(circuit, np.array([[0.5, 2], [2, 2]]), None))
     assert submission.bindings == {"a": (0.5, 2), "b": (2, 2)}
     assert np.frombuffer(parse_source(submission.source, submission.bindings).points.angles).tolist() == [-3, -0.75]
 
@@ -71,7 +71,7 @@ def test_long_sum_or_product_is_within_the_nesting_limit(combine):
 
 @pytest.mark.parametrize("angle", [abs(A + 4j), -((A - A - 1).sign())])
 def test_angle_without_a_real_export_is_bound_for_each_point(angle):
-    submissions = _build_submissions(CircuitSweep(build_rotations([angle]), np.array([[3.0], [3.0]]), None))
+    submissions = build_submissions(CircuitSweep(build_rotations([angle]), np.array([[3.0], [3.0]]), None))
     actual = [np.frombuffer(parse_source(item.source).parameters)[0] for item in submissions]
     assert actual == pytest.approx([float(angle.bind({A: 3}))] * 2)
 

@@ -18,11 +18,11 @@ from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.quantum_info import PauliList
 
 from qlease.client.handles import count_exhausted_shots, join_sampling_notes
-from qlease.client.qiskit.backend import CircuitSweep, SweepCounts
 from qlease.client.qiskit.observables import expand_projectors
 from qlease.client.qiskit.parameters import bind_parameters
 from qlease.client.qiskit.result import tabulate_digits
 from qlease.client.qiskit.rounds import count_point_executions
+from qlease.client.qiskit.sweeps import CircuitSweep, SweepCounts
 
 Floats = NDArray[np.float64]
 

@@ -22,11 +22,12 @@ from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qiskit.providers import JobStatus
 
 from qlease.client.handles import count_exhausted_shots, join_sampling_notes
-from qlease.client.qiskit.backend import RUN_OPTIONS, CircuitSweep, QleaseBackend, SweepCounts
+from qlease.client.qiskit.backend import RUN_OPTIONS, QleaseBackend
 from qlease.client.qiskit.estimation import Estimation
 from qlease.client.qiskit.observables import coerce_estimator_pub
 from qlease.client.qiskit.result import list_key_clbits, tabulate_digits
 from qlease.client.qiskit.rounds import Round, RoundRunner, count_point_executions
+from qlease.client.qiskit.sweeps import CircuitSweep, SweepCounts
 from qlease.client.submission_group import SubmissionGroup
 from qlease.model.errors import InvalidInputError, UnavailableError
 from qlease.model.schema import check_keys

@@ -10,7 +10,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from qlease.client.qiskit.backend import CircuitSweep, QleaseBackend, SweepCounts
+from qlease.client.qiskit.backend import QleaseBackend
+from qlease.client.qiskit.sweeps import CircuitSweep, SweepCounts
 from qlease.client.submission_group import SubmissionGroup
 from qlease.client.submissions import build_submission, get_executions
 from qlease.model.program import Submission

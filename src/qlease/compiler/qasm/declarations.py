@@ -4,7 +4,8 @@ from collections.abc import Callable, Container
 
 from qlease.compiler.diagnostics import SourceError, quote_text
 from qlease.compiler.qasm import syntax
-from qlease.compiler.qasm.expressions import CLASSICAL_TYPES, REAL_TYPES, Expression, ExpressionParser, TypeSyntax
+from qlease.compiler.qasm.expression_parser import ExpressionParser
+from qlease.compiler.qasm.expressions import CLASSICAL_TYPES, REAL_TYPES, Expression, TypeSyntax
 from qlease.compiler.qasm.functions import FUNCTIONS
 from qlease.compiler.qasm.lexer import Lexer
 from qlease.compiler.qasm.syntax import Statement

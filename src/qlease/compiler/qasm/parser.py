@@ -10,14 +10,8 @@ from qlease.compiler.diagnostics import SourceError, quote_text
 from qlease.compiler.limits import check_nesting
 from qlease.compiler.qasm import numbers, syntax
 from qlease.compiler.qasm.declarations import DeclarationParser
-from qlease.compiler.qasm.expressions import (
-    CLASSICAL_TYPES,
-    REAL_TYPES,
-    Expression,
-    ExpressionParser,
-    Reference,
-    build_constant,
-)
+from qlease.compiler.qasm.expression_parser import ExpressionParser
+from qlease.compiler.qasm.expressions import CLASSICAL_TYPES, REAL_TYPES, Expression, Reference, build_constant
 from qlease.compiler.qasm.gate_table import INCLUDED_GATES
 from qlease.compiler.qasm.lexer import Lexer
 from qlease.compiler.qasm.pragmas import PragmaParser

@@ -13,7 +13,8 @@ from qlease.compiler.gates.factor import Matrix
 from qlease.compiler.limits import check_limit
 from qlease.compiler.noise_table import normalize_probabilities
 from qlease.compiler.qasm import syntax
-from qlease.compiler.qasm.expressions import Expression, ExpressionParser
+from qlease.compiler.qasm.expression_parser import ExpressionParser
+from qlease.compiler.qasm.expressions import Expression
 from qlease.compiler.qasm.lexer import Lexer
 from qlease.model.circuit import PAULI_ERRORS, PauliChannel
 from qlease.model.errors import InvalidInputError

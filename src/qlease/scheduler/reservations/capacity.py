@@ -65,15 +65,15 @@ class Capacity:
             return Blocker("link", f"{count} running programs saturate the links")
         return None
 
-    def count_startable_copies(self, footprint: Footprint, is_pinned: bool, *, is_idle: bool = False) -> int:
-        """Return how many programs like `footprint` the running limit and the data qubits let start, now or if idle."""
+    def count_startable_copies(self, footprint: Footprint, is_pinned: bool) -> int:
+        """Return how many programs like `footprint` the running limit and the data qubits let start now."""
         table, needed = self._table, footprint.qubit_counts.clip(min=1)
-        free = self._network.data_qubits - (0 if is_idle else table.running_load.data_qubits)
+        free = self._network.data_qubits - table.running_load.data_qubits
         if is_pinned:
             copy_count = (free[footprint.processors] // needed).min()
         else:
             copy_count = (free[self._network.own_processors] // needed.max()).sum() // len(needed)
-        return max(min(int(copy_count), self.running_limit - (0 if is_idle else table.running_count)), 0)
+        return max(min(int(copy_count), self.running_limit - table.running_count), 0)
 
     def check_hot_resources(self, footprint: Footprint) -> Blocker | None:
         """More programs on a hot link gain no throughput, and would use up the running limit of the whole testbed."""

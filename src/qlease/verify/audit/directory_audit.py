@@ -15,7 +15,7 @@ from collections.abc import Collection, Mapping, Sequence
 from concurrent.futures import Executor
 from functools import partial
 from pathlib import Path
-from typing import Any, Final, NamedTuple
+from typing import Final
 
 import msgspec
 
@@ -28,11 +28,9 @@ from qlease.cluster.node.trace_file import (
     is_trace_open,
     list_trace_files,
     read_exit_time,
-    read_trace_records,
 )
 from qlease.cluster.options import count_usable_cores
 from qlease.cluster.supervisor.control import NotRunningError
-from qlease.devices.trace import PairTrace, ProgramTrace, RunTrace
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import Testbed
 from qlease.model.testbed_updates import build_bounding_testbed
@@ -49,15 +47,22 @@ from qlease.verify.audit.audit_records import (
     read_isolations,
     read_outages,
 )
-from qlease.verify.audit.declared_time import ProcessorChecker
-from qlease.verify.audit.evidence import AuditReport, DeviceEvent, Outage, ShardContext, StoredProgram, Violation
+from qlease.verify.audit.directory_tasks import (
+    ATTEMPTS_DIRECTORY,
+    ProgramTask,
+    TraceSource,
+    audit_task,
+    extend_range,
+    read_commit_times,
+    read_final_times,
+    split_trace_file,
+)
+from qlease.verify.audit.evidence import AuditReport, Outage, ShardContext, Violation
 from qlease.verify.audit.injected_isolations import list_pair_isolations
-from qlease.verify.audit.late_intervals import FinalTimes, build_late_intervals, collect_final_times
-from qlease.verify.audit.lines import decode_trace
-from qlease.verify.audit.link_checks import check_stored_window, list_link_attempts, store_link_attempts
-from qlease.verify.audit.program_audit import ProgramEvidence, audit_program
+from qlease.verify.audit.late_intervals import build_late_intervals
+from qlease.verify.audit.link_checks import check_stored_window
 from qlease.verify.audit.replica_checks import check_program_presence, read_replica
-from qlease.verify.audit.replica_reader import ReplicaExport, decode_program
+from qlease.verify.audit.replica_reader import ReplicaExport
 from qlease.verify.audit.trace_checks import get_program_id
 from qlease.verify.audit.trace_gaps import TraceExtent, list_trace_gaps, list_untraced_periods
 from qlease.verify.history import ClientRecord
@@ -65,31 +70,7 @@ from qlease.verify.parallel import open_executor
 
 # How long a running worker's report may take to reach the replica's disk.
 REPORT_DELAY_NS: Final = 2 * SECOND
-TRACE_BATCH_RECORDS: Final = 200_000
 BYTES_PER_PROCESS: Final = 4 << 20
-_ATTEMPTS_DIRECTORY: Final = "attempts"
-
-
-class _TraceSource(NamedTuple):
-    """Events of `path` from monotonic time `unreported_from_ns` on may be missing from the ledger."""
-
-    path: Path
-    number: int
-    worker: int
-    is_complete: bool
-    unreported_from_ns: int
-
-
-class _ProgramTask(NamedTuple):
-    """The copies are names of files in `work_directory`."""
-
-    program_id: str
-    work_directory: Path
-    copies: dict[str, bytes | None]
-    committed_copies: dict[str, bytes | None]
-    client_records: list[ClientRecord]
-    trace_sources: list[_TraceSource] | None
-    context: ShardContext
 
 
 def audit_cluster(
@@ -146,7 +127,7 @@ class _Auditor:
         self._outages = outages
         self._report = AuditReport()
         self._client_records: defaultdict[str, list[ClientRecord]] = defaultdict(list)
-        self._trace_sources: defaultdict[str, list[_TraceSource]] = defaultdict(list)
+        self._trace_sources: defaultdict[str, list[TraceSource]] = defaultdict(list)
         self._trace_extents: list[TraceExtent] = []
         self._intact_catalog_count = 0
         # By program or tombstone, the audited shard that has it.
@@ -180,11 +161,11 @@ class _Auditor:
             for task in self._list_tasks(shard, {name: exports[name] for name in group if name in exports})
         ]
         late_shards = set()
-        for task, report in zip(tasks, self._executor.map(_audit_task, tasks), strict=True):
+        for task, report in zip(tasks, self._executor.map(audit_task, tasks), strict=True):
             self._report.merge(report)
             if "P5" in report.violation_counts:
                 late_shards.add(self._get_shard(task.program_id))
-        windows = sorted(self._work_directory.glob(f"{_ATTEMPTS_DIRECTORY}/*"))
+        windows = sorted(self._work_directory.glob(f"{ATTEMPTS_DIRECTORY}/*"))
         for violation in itertools.chain.from_iterable(self._executor.map(check_stored_window, windows)):
             self._report.add_violation(violation)
         for shard in sorted(late_shards):
@@ -208,9 +189,9 @@ class _Auditor:
         owners = self._layout.list_owners(program_id)
         return self._stored_shards.get(program_id, min(set(owners) - self._audited_shards, default=owners[-1]))
 
-    def _add_late_intervals(self, shard: int, tasks: list[_ProgramTask]) -> None:
+    def _add_late_intervals(self, shard: int, tasks: list[ProgramTask]) -> None:
         shard_tasks = [task for task in tasks if self._get_shard(task.program_id) == shard]
-        programs = list(self._executor.map(_read_final_times, shard_tasks))
+        programs = list(self._executor.map(read_final_times, shard_tasks))
         directory, replicas = self._cluster.directory, self._layout.list_ledger_replicas(shard)
         events = read_consensus_events(directory, replicas)
         first_start_times = {name: read_first_start_time(directory, name) for name in replicas}
@@ -243,7 +224,7 @@ class _Auditor:
         return exports
 
     def _split_traces(self, started_ns: int, has_complete_traces: bool, bounds: Testbed) -> None:
-        sources: list[_TraceSource] = []
+        sources: list[TraceSource] = []
         # A worker that `cluster resize` has removed leaves its traces.
         for worker in sorted(
             (path.name for path in self._cluster.directory.nodes.glob("worker-*")), key=get_node_index
@@ -254,10 +235,8 @@ class _Auditor:
                 unreported_from_ns = started_ns - self._testbed.scale(REPORT_DELAY_NS) if is_running else 0
                 is_complete = has_complete_traces or is_trace_open(path) or is_trace_closed(path)
                 is_complete &= not path.name.endswith(ABANDONED_SUFFIX)
-                sources.append(
-                    _TraceSource(path, len(sources), get_node_index(worker), is_complete, unreported_from_ns)
-                )
-        futures = [self._executor.submit(_split_trace_file, source, self._work_directory, bounds) for source in sources]
+                sources.append(TraceSource(path, len(sources), get_node_index(worker), is_complete, unreported_from_ns))
+        futures = [self._executor.submit(split_trace_file, source, self._work_directory, bounds) for source in sources]
         for source, future in zip(sources, futures, strict=True):
             created_at = int(source.path.name.partition(".")[0]) / SECOND
             extent = TraceExtent(source.worker, created_at, source.is_complete, {}, read_exit_time(source.path))
@@ -273,10 +252,10 @@ class _Auditor:
             for program_id, times_ns in ranges_ns.items():
                 self._trace_sources[program_id].append(source)
                 if times_ns is not None:
-                    _extend_range(extent.times_ns, self._get_shard(program_id), times_ns)
+                    extend_range(extent.times_ns, self._get_shard(program_id), times_ns)
         self._find_isolations(sources)
 
-    def _find_isolations(self, sources: list[_TraceSource]) -> None:
+    def _find_isolations(self, sources: list[TraceSource]) -> None:
         if faults := read_isolations(self._cluster.directory):
             list_isolations = partial(list_pair_isolations, faults=faults, layout=self._layout)
             for isolations in self._executor.map(list_isolations, [source.path for source in sources]):
@@ -292,7 +271,7 @@ class _Auditor:
             self._report.add_violation(Violation("P3", subject, message))
         return replica_count
 
-    def _list_tasks(self, shard: int, exports: dict[str, ReplicaExport]) -> list[_ProgramTask]:
+    def _list_tasks(self, shard: int, exports: dict[str, ReplicaExport]) -> list[ProgramTask]:
         replicas = self._layout.list_ledger_replicas(shard)
         replica_count = self._check_majority(f"shard {shard}", replicas, len(exports))
         if not exports:
@@ -322,7 +301,7 @@ class _Auditor:
             swapping=self._layout.settings.swapping,
         )
         tasks = [
-            _ProgramTask(
+            ProgramTask(
                 program_id,
                 self._work_directory,
                 {name: export.programs.get(program_id) for name, export in exports.items()},
@@ -338,7 +317,7 @@ class _Auditor:
 
         @functools.cache
         def list_commit_times() -> list[float]:
-            return sorted({time for times in self._executor.map(_read_commit_times, tasks) for time in times})
+            return sorted({time for times in self._executor.map(read_commit_times, tasks) for time in times})
 
         outages = [*self._outages, *read_outages(self._cluster.directory, shard, replicas, list_commit_times)]
         return [
@@ -354,80 +333,3 @@ class _Auditor:
         if 2 * len(holders) <= replica_count:
             message = f"log entry {commit_index} is committed, but it is stored only on {', '.join(holders)}"
             self._report.add_violation(Violation("P3", f"shard {shard}", message))
-
-
-def _extend_range(ranges: dict[Any, Any], key: object, values: Collection[int]) -> None:
-    bounds = (*(ranges.get(key) or ()), min(values), max(values))
-    ranges[key] = (min(bounds), max(bounds))
-
-
-def _split_trace_file(
-    source: _TraceSource, work_directory: Path, testbed: Testbed
-) -> tuple[dict[str, tuple[int, int] | None], list[Violation]]:
-    """Write the records of each program to a file of their own, as JSON lines.
-
-    Return their ranges of log time, if they have pairs, and the violations of the processors' slots and decisions.
-    """
-    checker = ProcessorChecker(testbed)
-    times_ns: dict[str, tuple[int, int] | None] = {}
-    records, encoder = read_trace_records(source.path), msgspec.json.Encoder()
-    while True:
-        batches: defaultdict[str, list[ProgramTrace]] = defaultdict(list)
-        if not (decoded := list(map(decode_trace, itertools.islice(records, TRACE_BATCH_RECORDS)))):
-            return times_ns, list(checker.list_violations())
-        checker.add_records(decoded)
-        for record in decoded:
-            if isinstance(record, RunTrace):
-                batches[record.program_id].append(record)
-            elif isinstance(record, PairTrace):
-                batches[get_program_id(record.pair_id)].append(record)
-        for program_id, batch in batches.items():
-            times_ns.setdefault(program_id, None)
-            if batch_times_ns := [record.time_ns for record in batch if not isinstance(record, RunTrace)]:
-                _extend_range(times_ns, program_id, batch_times_ns)
-            with (work_directory / f"{program_id}.{source.number}").open("ab") as file:
-                file.write(encoder.encode_lines(batch))
-
-
-def _read_traces(task: _ProgramTask) -> tuple[list[DeviceEvent] | None, list[RunTrace]]:
-    events, run_traces = [], []
-    for source in task.trace_sources or ():
-        content = (task.work_directory / f"{task.program_id}.{source.number}").read_bytes()
-        for record in msgspec.json.Decoder(ProgramTrace).decode_lines(content):
-            if isinstance(record, RunTrace):
-                run_traces.append(record)
-            else:
-                may_be_unreported = record.clock_ns >= source.unreported_from_ns
-                events.append(DeviceEvent(record, record.clock_ns, source.number, may_be_unreported))
-    return None if task.trace_sources is None else events, run_traces
-
-
-def _read_program(task: _ProgramTask, digest: bytes) -> StoredProgram:
-    return decode_program((task.work_directory / digest.hex()).read_bytes())
-
-
-def _read_final_times(task: _ProgramTask) -> FinalTimes:
-    digest = task.copies[task.context.newest_replica]
-    return collect_final_times(_read_program(task, digest), task.context) if digest else FinalTimes([], set())
-
-
-def _read_commit_times(task: _ProgramTask) -> set[float]:
-    """Return the times at which the program's confirmed final states committed."""
-    if (digest := task.copies[task.context.newest_replica]) is None:
-        return set()
-    program = _read_program(task, digest)
-    return {pair.finalized_at for pair in program.pairs[: program.readable_pair_count] if pair.finalized_at}
-
-
-def _audit_task(task: _ProgramTask) -> AuditReport:
-    digests = {digest for digest in (*task.copies.values(), *task.committed_copies.values()) if digest}
-    programs = {digest: _read_program(task, digest) for digest in digests}
-    copies, committed_copies = (
-        {name: programs[digest] if digest else None for name, digest in digests_by_replica.items()}
-        for digests_by_replica in (task.copies, task.committed_copies)
-    )
-    evidence = ProgramEvidence(copies, committed_copies, task.client_records, *_read_traces(task))
-    if evidence.events and (program := copies[task.context.newest_replica]):
-        attempts = list_link_attempts(program, evidence.events, task.context.select_testbed(program).testbed)
-        store_link_attempts(attempts, task.work_directory / _ATTEMPTS_DIRECTORY, task.program_id)
-    return audit_program(evidence, task.context)

@@ -37,8 +37,7 @@ MAX_RETRY_AFTER_S: Final = 5.0
 class SimulatedJob:
     """`status` is the last program object that was read, and `records` is the history for the audit.
 
-    `submitted_ns` is the virtual time of the first submission attempt, and `read_times_ns` that of each result's first
-    read.
+    `read_times_ns` has the virtual time of each result's first read.
     """
 
     def __init__(
@@ -54,7 +53,6 @@ class SimulatedJob:
         self.user = user
         self.program = program
         self.expected = expected
-        self.submitted_ns: int | None = None
         self.status: ProgramStatus | None = None
         self.refusal: ProgramRefusedError | None = None
         self.is_done = False
@@ -70,7 +68,6 @@ class SimulatedJob:
 
     async def run(self, retry_overload: bool, follow_results: bool, request: tuple[bytes, str] | None = None) -> None:
         """Submit the program and wait until it is refused or final. `request` is a body and a key for a gateway."""
-        self.submitted_ns = self._client.time_ns
         if await self._submit_program(retry_overload, request):
             if follow_results:
                 await self.fetch_results(follow=True)
