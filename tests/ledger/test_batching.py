@@ -16,6 +16,7 @@ from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol import ledger_api as api
 from qlease.protocol.node import Kind
 from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, choose_pacing, compute_run_weight
+from qlease.raft.messages import Append, decode_message
 from qlease.raft.replica import Replica
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulation.audit import SimulatedAuditor
@@ -168,3 +169,19 @@ def test_missed_deadline_does_not_keep_a_busy_shard_at_the_pacing_of_an_idle_one
         submit_mirror_program(cluster, (0, 1), gate_count=100, executions=3)
     assert cluster.simulator.wait_until(lambda: len(leader.state.live_runs) == 13, SECOND)
     assert leader._leases.batcher.pacing.report_interval_ns > 15 * MILLISECOND
+
+
+def test_busiest_shard_without_a_fault_sends_no_heartbeat_and_no_herald_query(monkeypatch):
+    use_longest_report_interval(monkeypatch)
+    cluster, payloads = create_cluster(lookahead_ms=200), []
+    start_long_runs(cluster, 1)
+    cluster.simulator.run_for(SECOND // 2)
+    cluster.simulator.interceptor = lambda source, _, data: payloads.extend([data] * (source == "ledger-0-c0")) or data
+    for _ in range(8):
+        job = submit_mirror_program(cluster, (2, 3), gate_count=20)
+        cluster.simulator.run_for(130 * MILLISECOND)
+    cluster.simulator.run_for(SECOND)
+    assert job.status.state == "completed"
+    messages = [decode_message(payload) for payload in payloads if payload[0] == Kind.CONSENSUS]
+    assert {bool(message.entries) for message in messages if isinstance(message, Append)} == {True}
+    assert Kind.HERALD_QUERY not in {payload[0] for payload in payloads}

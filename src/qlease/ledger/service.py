@@ -8,6 +8,8 @@ Uploads and reads wait in per-user queues, and long polls until their condition 
 from collections.abc import Callable, Hashable
 from functools import partial
 
+import msgspec
+
 from qlease.ledger.archive.service import ArchiveLeader, ArchiveService
 from qlease.ledger.finality import compute_failover_ns, compute_timeouts
 from qlease.ledger.leader.bulk_queues import ReadQueue, WriteQueue
@@ -132,6 +134,8 @@ class LedgerService(ReplicatedService):
         self._claims = SamplingClaims(compute_failover_ns(self.state.testbed, self.state.layout))
         self._refusal_shares = RefusalShares()
         self._listing_feed: ListingFeed | None = None
+        # The last status, with the applied index at which it was built.
+        self._status: tuple[int, api.ShardStatus] | None = None
         self._polled_index = 0
         self._has_new_report = False
         self._due_ns = environment.read_clock()
@@ -565,13 +569,20 @@ class LedgerService(ReplicatedService):
         return is_needed
 
     def _build_status(self, omitted_workers: frozenset[int]) -> api.ShardStatus:
+        """The catalog's and the schedulers' polls end with the same entry, and share the scan of the programs."""
+        if self._status is None or self._status[0] != self.replica.applied_index:
+            self._status = self.replica.applied_index, self._build_common_status()
+        workers = self._leases.list_statuses(omitted_workers) if self._leases else {}
+        return msgspec.structs.replace(self._status[1], workers=workers)
+
+    def _build_common_status(self) -> api.ShardStatus:
         state, now_ns = self.state, self.replica.read_log_time()
         return api.ShardStatus(
             leader=self.environment.name,
             revision=state.record.revision,
             time_ns=now_ns,
             programs=self.queries.list_progress(),
-            workers=self._leases.list_statuses(omitted_workers) if self._leases else {},
+            workers={},
             silent_workers=self._leases.list_silent_workers() if self._leases else [],
             counters=state.count_events(),
             commit_latency_ns=self._commit_latency.mean_ns,

@@ -158,7 +158,9 @@ class Leader:
         grace_ns, load_grace_ns, is_transfer_active = self._compute_grace(), self.load_grace_ns, False
         member = self._member
         is_blocked = self.commit_wait_ns > member.election_timeout_ns // _COMMIT_WAIT_DIVISOR
+        heartbeat_interval_ns = self._compute_heartbeat_interval_ns(load_grace_ns)
         for progress in self._progress.values():
+            progress.heartbeat_interval_ns = heartbeat_interval_ns
             if is_blocked and progress.match_index <= member.log.commit_index:
                 progress.hasten_heartbeat()
                 due_ns = min(due_ns, now_ns + member.resend_interval_ns)
@@ -329,6 +331,11 @@ class Leader:
 
     def _has_recent_log(self, progress: PeerProgress) -> bool:
         return self._measure_wait_ns(progress.match_index) <= self._member.election_timeout_ns
+
+    def _compute_heartbeat_interval_ns(self, load_grace_ns: int) -> int:
+        """A leader with a long batch interval is busy. Its next entry follows soon, and serves as the heartbeat."""
+        interval_ns = self._member.heartbeat_interval_ns
+        return min(max(interval_ns + load_grace_ns // 4, self.batch_interval_ns), interval_ns * 11 // 6)
 
     def _compute_grace(self) -> int:
         """Return the extension of the election timeout that covers a snapshot or a very long command."""

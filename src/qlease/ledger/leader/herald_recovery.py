@@ -53,6 +53,8 @@ class HeraldRecovery:
         self._query_count = 0
         # By incarnation, the numbers of the heralds that are listed or that this term has queued.
         self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
+        # By worker, its incarnation and the log time at which this leader first saw that.
+        self._incarnations: dict[int, tuple[int, int]] = {}
 
     def send_queries(self, now_us: int, sweep_ns: int) -> None:
         """Ask for the overdue heralds, if a query is due at log time `now_us`."""
@@ -120,16 +122,26 @@ class HeraldRecovery:
             self._propose(encode_command(command))
 
     def _find_late_controllers(self, now_us: int, before_us: int) -> set[int]:
-        """Return those that may have old unreported heralds. A restarted one never closes its revoked runs."""
+        """Return those that may have old unreported heralds.
+
+        A restarted one never closes its revoked runs, and its `complete_us` does not cover them.
+        """
         workers, late_workers = self._state.record.workers, set[int]()
         lagging_workers = {index for index, worker in workers.items() if worker.complete_us < before_us}
+        for index, worker in workers.items():
+            if index not in self._incarnations or self._incarnations[index][0] != worker.incarnation:
+                self._incarnations[index] = worker.incarnation, now_us
         for program in self._state.record.programs.values():
             for run in reversed(program.runs.values()):
                 if (revoked_us := run.revoked_us or now_us) < now_us - _QUERY_DURATION_FACTOR * self._sweep_us:
                     break
                 if revoked_us < now_us - QUERY_LEAD_NS // 1000:
-                    late_workers.update(run.open_workers)
-                elif run.started_us < before_us:
+                    late_workers.update(
+                        index
+                        for index in run.open_workers
+                        if self._incarnations.get(index, (0, now_us))[1] >= run.started_us
+                    )
+                if run.started_us < before_us:
                     late_workers.update(lagging_workers.intersection(run.open_workers))
         return late_workers & {
             item for layout in self.layouts for item in (layout.controller, *layout.regional_controllers)

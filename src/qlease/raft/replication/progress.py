@@ -38,6 +38,7 @@ class PeerProgress:
         self._generation = 0
         self._grace_ns = self._load_grace_ns = 0
         self._heartbeat_ns = self._append_ns = now_ns
+        self.heartbeat_interval_ns = member.heartbeat_interval_ns
 
     def handle_reply(self, reply: AppendReply, now_ns: int) -> None:
         log = self._member.log
@@ -145,7 +146,4 @@ class PeerProgress:
             member.clock.origin_term,
         )
         member.send(self.peer, append)
-        self._append_ns = now_ns
-        self._heartbeat_ns = (
-            now_ns + member.heartbeat_interval_ns + min(self._load_grace_ns // 4, member.heartbeat_interval_ns * 5 // 6)
-        )
+        self._append_ns, self._heartbeat_ns = now_ns, now_ns + self.heartbeat_interval_ns
