@@ -13,7 +13,8 @@ def test_lookahead_of_a_very_slow_host_leaves_reports_within_the_timeout_of_a_sh
     pacing.record_stall(SECOND)
     pacing.update_durations(240 * MILLISECOND, 0, MILLISECOND)
     assert pacing.lookahead_ns > pacing.lead_ns > 3 * initial_ns
-    lag_ns = pacing.lookahead_ns + MAX_REPORT_INTERVAL_NS + MAX_HOLD_NS + MIN_REPORT_MARGIN_NS
+    wait_ns = max(pacing.report_wait_ns, pacing.lookahead_ns - pacing.lead_ns)
+    lag_ns = wait_ns + MAX_REPORT_INTERVAL_NS + MAX_HOLD_NS + MIN_REPORT_MARGIN_NS
     assert lag_ns + 25 * MILLISECOND <= compute_timeouts(testbed, settings).sweep_ns
 
 

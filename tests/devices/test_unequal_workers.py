@@ -109,19 +109,19 @@ def run_at_time_scale(policy, delay_ms, time_scale):
 
 
 def check_named_time_scale(error, policy, delay_ms):
-    assert re.search(f"from processor 2 to processor 4 add up to {2 * delay_ms // 10}. ms", error), error
+    assert re.search(f"add up to {2 * delay_ms // 10}. ms", error), error
     status = run_at_time_scale(policy, delay_ms, float(re.search(r"a time_scale of (\d+)", error)[1])).status
     assert (status.state, status.rollback_count) == ("completed", 0)
 
 
-@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 200), ("reserve-after-herald", 200)])
+@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 450), ("reserve-after-herald", 450)])
 def test_program_on_an_unusable_path_is_refused_with_a_time_scale_that_works(policy, delay_ms):
     refusal = run_at_time_scale(policy, delay_ms, 1).refusal
     assert isinstance(refusal, OverloadedError)
     check_named_time_scale(str(refusal), policy, delay_ms)
 
 
-@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 200), ("reserve-after-herald", 200)])
+@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 450), ("reserve-after-herald", 450)])
 def test_program_on_an_unusable_path_fails_with_a_time_scale_that_works(policy, delay_ms, monkeypatch):
     """A path can become slow after the admission."""
     monkeypatch.setattr("qlease.scheduler.admission.decision.check_route_latency", lambda *_: None)
@@ -130,7 +130,7 @@ def test_program_on_an_unusable_path_fails_with_a_time_scale_that_works(policy, 
 
 def test_refusal_for_a_slow_path_covers_only_its_routes_and_ends_with_the_latency():
     cluster = create_cluster(build_line_testbed(6), 2)
-    delay_paths(cluster, ["worker-0"], ["worker-1"], 200)
+    delay_paths(cluster, ["worker-0"], ["worker-1"], 400)
     jobs = [
         cluster.submit(build_chains(ends, 4, shots=0), at_ns=time_s * SECOND)
         for ends, time_s in (((2, 4), 3), ((0, 2), 3), ((2, 4), 9))
@@ -142,7 +142,7 @@ def test_refusal_for_a_slow_path_covers_only_its_routes_and_ends_with_the_latenc
     assert [job.status.state for job in jobs[1:]] == ["completed"] * 2
 
 
-@pytest.mark.parametrize("delay_ms", [66, 140, 150, 155, 160, 165, 170])
+@pytest.mark.parametrize("delay_ms", [66, 160, 300, 340, 345])
 def test_program_just_below_the_refused_latency_finishes(delay_ms):
     testbed = build_line_testbed(4, coordinator_round_trip_ms=(5, 5), communication_qubits=2)
     cluster = create_cluster(testbed, 4, unavailable_timeout_s=5)

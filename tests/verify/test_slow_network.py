@@ -3,12 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from qlease.model.errors import OverloadedError
 from qlease.model.settings import Settings
-from qlease.model.time_units import MICROSECOND, SECOND
+from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.scenario import SLOW_HOST_SETTINGS
-from tests.verify.harness import build_line_testbed, submit_mirror_program
+from tests.verify.harness import build_line_testbed, delay_paths, submit_mirror_program
 
 MEASURED_NS = 6 * SECOND
 
@@ -45,3 +46,41 @@ def test_latency_causes_no_rollback(hop_count, latency_us, round_trips_ms, optio
     assert (job.status.state, job.status.rollback_count) == ("completed", 0)
     if options.get("policy") is None and options.get("swapping") is None:
         assert job.status.consumed_pair_count > (0.95 if hop_count < 13 else 0.4) * job.status.heralded_pair_count
+
+
+def run_with_uniform_latency(latency_ms, worker_count, time_scale=1, **fields):
+    """Return the job of a program whose gates wait for their frames, after checking the audit."""
+    testbed, settings = build_line_testbed(4, time_scale=time_scale), Settings(trace=True, **fields)
+    layout = build_layout(testbed, worker_count, coordinator_count=3, settings=settings)
+    cluster = SimulatedCluster(layout, 1, latency_ns=latency_ms * MILLISECOND)
+    auditor = SimulatedAuditor(cluster)
+    cluster.run_until(MEASURED_NS)
+    job = submit_mirror_program(cluster, (0, 3) * 3, is_clifford=False, condition_count=3)
+    assert cluster.run_until_done(20 * SECOND)
+    assert auditor.audit_after_recovery().violations == []
+    return job
+
+
+@pytest.mark.parametrize("worker_count", [1, 4])
+@pytest.mark.parametrize("latency_ms", [60, 80])
+def test_program_completes_with_the_same_latency_between_all_nodes(latency_ms, worker_count):
+    status = run_with_uniform_latency(latency_ms, worker_count).status
+    assert (status.state, status.rollback_count) == ("completed", 0)
+
+
+@pytest.mark.parametrize(("latency_ms", "worker_count"), [(90, 4), (120, 1)])
+@pytest.mark.parametrize("remedy", [{"time_scale": 2}, {"lease_duration_ms": 3000}])
+def test_latency_beyond_the_lease_is_refused(latency_ms, worker_count, remedy):
+    assert "a time_scale of 2 " in str(run_with_uniform_latency(latency_ms, worker_count).refusal)
+    assert run_with_uniform_latency(latency_ms, worker_count, **remedy).status.state == "completed"
+
+
+@pytest.mark.parametrize(("delay_ms", "lease_duration_ms"), [(150, 1500), (230, 10_000)])
+def test_controller_that_is_too_far_from_the_coordinators_is_refused(delay_ms, lease_duration_ms):
+    layout = build_layout(build_line_testbed(4), 3, True, settings=Settings(lease_duration_ms=lease_duration_ms))
+    cluster = SimulatedCluster(layout, 1)
+    delay_paths(cluster, [f"worker-{layout.controller}"], [*layout.list_relays(), *cluster.groups[1]], delay_ms)
+    cluster.run_until(MEASURED_NS)
+    job = submit_mirror_program(cluster)
+    assert cluster.run_until_done(5 * SECOND)
+    assert isinstance(job.refusal, OverloadedError)

@@ -5,11 +5,11 @@ None of these durations is physical, so `time_scale` does not stretch them. See 
 
 from typing import Final
 
-from qlease.ledger.finality import compute_max_lookahead_ns, compute_min_lookahead_ns
+from qlease.ledger.finality import compute_max_lookahead_ns, compute_max_report_wait_ns, compute_min_lookahead_ns
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
-from qlease.protocol.pacing import FULL_LOAD_HERALD_RATE, LOADED_LOOKAHEAD_NS
+from qlease.protocol.pacing import FULL_LOAD_HERALD_RATE, LOADED_LOOKAHEAD_NS, MIN_BUFFER_NS
 
 # The lead allows for a recent stall up to this long. The lookahead allows for a longer one.
 MAX_LEAD_STALL_NS: Final = 35 * MILLISECOND
@@ -19,9 +19,7 @@ HALF_LIFE_NS: Final = 2 * SECOND
 LOADED_MEMORY_FACTOR: Final = 15
 # The controller computes the schedule in this many pieces per buffer, which is the lookahead less the lead.
 TICKS_PER_BUFFER: Final = 7
-MIN_BUFFER_NS: Final = 10 * MILLISECOND
-# The backbone's buffer, and its ticks in that. Each tick costs a frame for each region.
-BACKBONE_BUFFER_NS: Final = 75 * MILLISECOND
+# Each tick of the backbone costs a frame for each region.
 TICKS_PER_BACKBONE_BUFFER: Final = 3
 # An executor and a relay may hold a message for these shares of the time until it is due. A bit that an operation
 # waits for passes each of them twice.
@@ -37,6 +35,7 @@ class Pacing:
     If it cannot keep `pause_lead_ns`, its links pause. That is longer under load, to leave executors time for a stall.
     `stall_ns` is the longest recent wait of a message or a timer, on this worker or one that has told it.
     `row_cost_ns` is what a row of its parent costs this worker, or the slowest executor of its region.
+    A row joins the open report at most `report_wait_ns` before its declared time, because the report waits for that.
     """
 
     def __init__(self, testbed: Testbed, settings: Settings) -> None:
@@ -45,13 +44,15 @@ class Pacing:
         min_trip_ns = 2 * min(processor.one_way_delay_ns for processor in testbed.processors)
         self._hidden_hold_ns = min(_HOLD_COUNT * self.min_tick_ns, min_trip_ns)
         self._min_lookahead_ns = compute_min_lookahead_ns(testbed, settings)
-        self.max_lookahead_ns = max(compute_max_lookahead_ns(testbed, settings), self._min_lookahead_ns)
+        max_lookahead_ns = compute_max_lookahead_ns(testbed, settings)
+        self._max_wait_ns = min(compute_max_report_wait_ns(testbed, settings), max_lookahead_ns)
+        self._max_lead_ns = max_lookahead_ns - MIN_BUFFER_NS
         self.stall_ns = self._earlier_stall_ns = 0
         self._load = self.row_cost_ns = 0.0
         self.update_durations(0, 0, 1)
 
     def record_stall(self, duration_ns: int) -> None:
-        self.stall_ns = max(self.stall_ns, min(duration_ns, self.max_lookahead_ns))
+        self.stall_ns = max(self.stall_ns, min(duration_ns, self._max_wait_ns))
 
     def update_durations(self, path_ns: int, herald_count: int, elapsed_ns: int) -> None:
         """Follow the slowest `compute_path_ns` of an executor, and the heralds of the last `elapsed_ns`."""
@@ -64,10 +65,11 @@ class Pacing:
         lead_ns = (
             path_ns + _HOLD_COUNT * self.min_tick_ns - self._hidden_hold_ns + min(self.stall_ns, MAX_LEAD_STALL_NS)
         )
-        self.lead_ns = min(lead_ns, self.max_lookahead_ns - MIN_BUFFER_NS)
+        self.lead_ns = min(lead_ns, self._max_lead_ns)
+        self.report_wait_ns = max(self._max_wait_ns - path_ns, 0)
         loaded_ns = round(min(self._load, 1) * (LOADED_LOOKAHEAD_NS + self._earlier_stall_ns))
         needed_ns = max(self._min_lookahead_ns, loaded_ns, 2 * (self.lead_ns + self._hidden_hold_ns) + self.stall_ns)
-        self.lookahead_ns = min(needed_ns, self.max_lookahead_ns)
+        self.lookahead_ns = min(needed_ns, max(self._max_wait_ns, self.lead_ns + MIN_BUFFER_NS))
         self.pause_lead_ns = max(self.lead_ns, min(loaded_ns, self.lookahead_ns) // 2)
         self.tick_ns = (self.lookahead_ns - self.lead_ns) // TICKS_PER_BUFFER
 
@@ -77,7 +79,6 @@ class Pacing:
 
     def precede_regions(self, lead_ns: int) -> None:
         """After `update_durations` on the backbone: announce each period `lead_ns` ahead, before a region needs it."""
-        buffer_ns = min(BACKBONE_BUFFER_NS, self.max_lookahead_ns // 4)
-        self.lead_ns = self.pause_lead_ns = min(max(self.pause_lead_ns, lead_ns), self.max_lookahead_ns - buffer_ns)
-        self.lookahead_ns = max(self.lookahead_ns, self.lead_ns + buffer_ns)
-        self.tick_ns = buffer_ns // TICKS_PER_BACKBONE_BUFFER
+        self.lead_ns = self.pause_lead_ns = min(max(self.pause_lead_ns, lead_ns), self._max_lead_ns)
+        self.lookahead_ns = max(self.lookahead_ns, self.lead_ns + MIN_BUFFER_NS)
+        self.tick_ns = MIN_BUFFER_NS // TICKS_PER_BACKBONE_BUFFER

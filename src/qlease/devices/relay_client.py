@@ -65,6 +65,7 @@ class RelayClient:
         self._pinged_ns = self._pinged_all_ns = timeline.now_ns - IDLE_PING_INTERVAL_NS
         self._keepalive_due_ns = timeline.now_ns + IDLE_PING_INTERVAL_NS
         self._unanswered_since_ns: dict[str, int] = {}
+        self._sampled_ns: dict[str, int] = {}
         self._sequence = 0
         # By a sender's incarnation: its highest sequence, and a bit for each one up to that which has arrived.
         self._received: dict[int, tuple[int, int]] = {}
@@ -93,9 +94,10 @@ class RelayClient:
                     receive_rows(batch.rows)
             elif batch.incarnation == self._incarnation:
                 self._unanswered_since_ns.pop(relay, None)
-                if relay in self._selected:
-                    round_trip_ns = now_ns - batch.sent_ns - (output.sent_ns - arrival_ns)
-                    self.latency.add_sample(min(round_trip_ns, self._ping_timeout_ns))
+                # One sample per round trip, so that the pings that have waited for the same stall count once.
+                if relay in self._selected and batch.sent_ns >= self._sampled_ns.get(relay, batch.sent_ns):
+                    self._sampled_ns[relay] = now_ns
+                    self.latency.add_sample(now_ns - batch.sent_ns - (output.sent_ns - arrival_ns))
 
     def open_paths(self, workers: Iterable[int]) -> None:
         """Have the relays connect to `workers` now, so that no correction waits for a handshake."""
@@ -109,13 +111,12 @@ class RelayClient:
 
     def run_timers(self, is_idle: bool) -> None:
         now_ns, unanswered = self._timeline.now_ns, self._unanswered_since_ns
-        overdue = {relay for relay, since_ns in unanswered.items() if now_ns - since_ns > self._ping_timeout_ns}
+        limit_ns = now_ns - self._ping_timeout_ns - self.latency.round_trip_ns
+        overdue = {relay for relay, since_ns in unanswered.items() if since_ns < limit_ns}
         # If no relay answers, this worker may be the one that stalled.
         if len(overdue) < len(self._relays):
             self._selected = sorted(self._relays, key=overdue.__contains__)[: self._copy_count]
-        # A path that is merely long loses nothing.
-        limit_ns = now_ns - self._ping_timeout_ns - self.latency.round_trip_ns
-        self.losses.record_overdue_relays({relay for relay in overdue if unanswered[relay] < limit_ns}, now_ns)
+        self.losses.record_overdue_relays(overdue, now_ns)
         is_idle = is_idle and not self.losses.is_suspicious
         if now_ns - self._pinged_ns >= (IDLE_PING_INTERVAL_NS if is_idle else PING_INTERVAL_NS):
             self._send_pings(overdue)

@@ -6,6 +6,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from qlease.devices.coordinator_delay import CoordinatorDelay
+from qlease.devices.kernel.tables import NEVER_NS
 from qlease.devices.open_report import OpenReport
 from qlease.devices.plan_fetcher import PlanFetcher
 from qlease.devices.timeline import Timeline
@@ -14,7 +15,7 @@ from qlease.protocol.herald_copies import FIRST_HERALD_NUMBER, HeraldCopy
 from qlease.protocol.ledger_api import WorkerStatus
 from qlease.protocol.node import Environment, Kind, encode_payload
 from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns, compute_report_delay_ns
-from qlease.protocol.reports import Grant, Heartbeat, RunPlan, SeenHistory
+from qlease.protocol.reports import Grant, Heartbeat, ReadyReport, RunPlan, SeenHistory
 
 HEARTBEAT_INTERVAL_NS = 100 * MILLISECOND
 # An acknowledgement comes with the next renewal, and may be this much later.
@@ -88,6 +89,8 @@ class ShardSession:
         self.next_sequence = 1
         # The next number, and the first ones that the relays have not stored and that the shard has not listed.
         self._next_herald_number = self._unstored_herald_number = self._unlisted_herald_number = FIRST_HERALD_NUMBER
+        # The functions that append a controller's next rows to `report`, each with its due time.
+        self._early_rows: deque[tuple[int, Callable[[], None]]] = deque()
         self._sealed: deque[_SealedReport] = deque()
         # This many of them have waited for their time, and wait for the relays.
         self._due_report_count = 0
@@ -96,7 +99,7 @@ class ShardSession:
     @property
     def is_idle(self) -> bool:
         is_reporting = self._seen.sequence + 1 < self.next_sequence or self.report != self._empty_report
-        return not (self._is_granted or self.leased_runs or is_reporting)
+        return not (self._is_granted or self.leased_runs or is_reporting or self._early_rows)
 
     @property
     def are_heralds_listed(self) -> bool:
@@ -190,11 +193,29 @@ class ShardSession:
                 )
                 self._timeline.schedule(self._report_arrival_ns, self._send_due_reports, 1)
 
+    def queue_rows(self, append_rows: Callable[[], None], due_ns: int = -NEVER_NS) -> None:
+        """Call `append_rows` at `due_ns`, but not before the functions that were queued earlier."""
+        self._early_rows.append((due_ns, append_rows))
+        if due_ns > self._timeline.now_ns:
+            self._timeline.schedule(due_ns, self._append_early_rows, due_ns)
+        self._append_early_rows(self._timeline.now_ns)
+
+    def append_end_rows(self, rows: bytes, latest_ns: int) -> None:
+        self.report.end_rows += rows
+        self.latest_ns = max(self.latest_ns, latest_ns)
+
+    def add_stopped_run(self, run: int) -> None:
+        """The shard accepts no later herald of `run`, so this follows the queued ones."""
+        self.queue_rows(lambda: self.report.stopped_runs.append(run))
+
+    def add_reservation(self, reservation: ReadyReport) -> None:
+        self.queue_rows(lambda: self.report.ready_ends.append(reservation))
+
     def add_heralds(self, shard: int, rows: bytes, last_birth_us: int) -> HeraldCopy:
-        """Number and append `rows`, and return their copy. Their report waits for `release_heralds`."""
+        """Number and queue `rows`, and return their copy. Their report waits for `release_heralds`."""
         header = (*self.identity, shard, self._seen, self.log_offset_ns // 1000, self._compute_max_lag_us())
         copy = HeraldCopy(*header, last_birth_us, self._next_herald_number, rows)
-        self.report.add_herald(copy.first_number, rows)
+        self.queue_rows(lambda: self.report.add_herald(copy.first_number, rows))
         self._next_herald_number = copy.next_number
         return copy
 
@@ -205,6 +226,7 @@ class ShardSession:
 
     def cancel_heralds(self) -> None:
         """Take the heralds that are not released out of the reports."""
+        self._append_early_rows(NEVER_NS)
         self.seal_report()
         for sealed in self._sealed:
             sealed.report.remove_heralds(self._unstored_herald_number)
@@ -214,6 +236,10 @@ class ShardSession:
         """Restart the timer if the session has become active without a grant. The worker calls this periodically."""
         if not self.is_idle:
             self._schedule_timer()
+
+    def _append_early_rows(self, time_ns: int) -> None:
+        while self._early_rows and self._early_rows[0][0] <= max(time_ns, self._timeline.now_ns):
+            self._early_rows.popleft()[1]()
 
     def _encode_heartbeat(self) -> bytes:
         missing_runs = sorted(self.missing_runs - self._fetcher.incomplete_plans.keys())

@@ -280,7 +280,7 @@ class Worker:
         for number in sorted(session.leased_runs - leased_runs):
             if number in host.runs:
                 self._stop_run(host.runs[number])
-            session.report.stopped_runs.append(number)
+            session.add_stopped_run(number)
         session.missing_runs = (session.missing_runs & leased_runs) | (leased_runs - session.leased_runs)
         session.leased_runs, session.next_run = leased_runs, grant.next_run
         session.expires_ns = max(session.expires_ns, grant.expires_ns)

@@ -34,8 +34,8 @@ REPORT_MARGIN_NS: Final = 150 * MILLISECOND
 CATCH_UP_NS: Final = 100 * MILLISECOND
 # Reports wait for the lookahead, so a longer one than this would use up `REPORT_MARGIN_NS` or a pair's time limit.
 MAX_CONFIGURED_LOOKAHEAD_NS: Final = 200 * MILLISECOND
-# A path that nothing else makes usable may take all but this much of the shards' timeout for reports.
-MIN_REPORT_MARGIN_NS = 50 * MILLISECOND
+# After long stalls, the lookahead may take all but this much of the shards' timeout for reports.
+MIN_REPORT_MARGIN_NS: Final = 50 * MILLISECOND
 
 
 class ShardTimeouts(NamedTuple):
@@ -99,7 +99,12 @@ def compute_timeouts(testbed: Testbed, settings: Settings) -> ShardTimeouts:
 
 
 def compute_max_lookahead_ns(testbed: Testbed, settings: Settings) -> int:
-    """Return the longest lookahead whose reports still reach a shard before it revokes the worker's runs."""
+    """Return the lookahead on the slowest usable network. A lease covers it, its own transit and its renewal."""
+    return compute_timeouts(testbed, settings).lease_ns // 2
+
+
+def compute_max_report_wait_ns(testbed: Testbed, settings: Settings) -> int:
+    """Return how long a report can wait for the times in its rows, before its shard revokes the worker's runs."""
     round_trip_ns = 2 * max(processor.one_way_delay_ns for processor in testbed.processors)
     lag_ns = testbed.scale_host_duration(MAX_REPORT_INTERVAL_NS + MAX_HOLD_NS + MIN_REPORT_MARGIN_NS) + round_trip_ns
-    return compute_timeouts(testbed, settings).sweep_ns - lag_ns
+    return max(compute_timeouts(testbed, settings).sweep_ns - lag_ns, compute_min_lookahead_ns(testbed, settings))

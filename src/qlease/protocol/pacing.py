@@ -51,6 +51,8 @@ _SLOWEST_LEASE_CYCLE_NS: Final = MAX_REPORT_INTERVAL_NS + 2 * MAX_HOLD_NS
 # turns, and tolerates longer stalls. It adds as much to each program's wait, which matters only on an idle testbed.
 FULL_LOAD_HERALD_RATE: Final = 10_000
 LOADED_LOOKAHEAD_NS: Final = 120 * MILLISECOND
+# The backbone's lookahead exceeds its lead by this much. So does any controller's on a slow network.
+MIN_BUFFER_NS: Final = 75 * MILLISECOND
 # The backbone computes about this much further ahead than the regions' controllers.
 BACKBONE_DELAY_NS: Final = 100 * MILLISECOND
 

@@ -22,7 +22,8 @@ class RoundTripMonitor:
         self._client = client
         self._round_trips = round_trips
         self._statuses: dict[int, WorkerStatus] = {}
-        self._refresh_ticks = dict.fromkeys(sorted({*layout.processor_workers, *layout.regional_controllers}), 0)
+        workers = {*layout.processor_workers, *layout.processor_controllers}
+        self._refresh_ticks = dict.fromkeys(sorted(workers), 0)
         # The workers whose first request has yet to succeed or fail.
         self.awaited_workers = set(self._refresh_ticks)
         round_trips.update_values(layout, {})

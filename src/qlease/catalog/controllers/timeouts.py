@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from qlease.catalog.controllers.shards import ShardFollower
 from qlease.protocol.layout import Layout
-from qlease.scheduler.admission.route_latency import describe_backbone_latency, describe_route_latency
+from qlease.scheduler.admission.route_latency import describe_route_latency
 from qlease.scheduler.performance.route_model import RouteModel
 from qlease.scheduler.reservations.program import ScheduledProgram
 from qlease.scheduler.reservations.table import ProgramTable
@@ -83,9 +83,7 @@ class TimeoutMonitor:
         limit_s = self._timeout_s + STEP_TIMEOUT_FACTOR * step_s
         if duration_s > limit_s:
             assert program.plan is not None
-            routes = {route for routes in program.plan.placement.routes for route in routes}
-            cause = describe_backbone_latency(self._model, program.plan.placement)
-            cause = cause or describe_route_latency(self._model, routes)
+            cause = describe_route_latency(self._model, program.plan.placement)
             shard.fail_program(
                 program.id,
                 f"no operation committed for {duration_s:.0f} s, although the slowest step should take {step_s:.3g} s; "

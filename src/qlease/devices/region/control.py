@@ -202,25 +202,25 @@ class Controller(Generic[SchedulerT]):
 
     def _report_heralds(self, records: Records) -> None:
         host, offset_ns = self._host, self._events.offset_ns
-        copies = []
+        copies, reservations = [], []
         if (is_reservation := records["kind"] == RESERVATION_ROW).any():
-            for run, key, position, sequence in records[["run", "key", "position", "sequence"]][
-                is_reservation
-            ].tolist():
-                host.runs[run].session.report.ready_ends.append(ReadyReport(run, key, pair=(position // 2, sequence)))
+            reservations = records[["run", "key", "position", "sequence"]][is_reservation].tolist()
             records = select_rows(records, ~is_reservation)
         for shard, group in group_rows(records, records["run"] % host.layout.shard_count):
             session, is_herald = host.sessions[shard], group["kind"] <= RowKind.LOST_HERALD
-            session.latest_ns = max(session.latest_ns, last_ns := int(group["time_ns"][-1]) - offset_ns)
-            rows = np.zeros(len(group), ROW_TYPE)
+            first_ns, last_ns = (int(group["time_ns"][index]) - offset_ns for index in (0, -1))
+            due_ns = min(first_ns, last_ns - self._pacing.report_wait_ns)
+            rows, end_rows = np.zeros(len(group), ROW_TYPE), b""
             for field in ("run", "key", "kind", "value", "position", "link", "sequence", "storage_ns"):
                 rows[field] = group[field]
             rows["time_us"] = (group["time_ns"] - offset_ns) // 1000
             if not is_herald.all():
-                session.report.end_rows += select_rows(rows, ~is_herald).tobytes()
-                if not len(rows := select_rows(rows, is_herald)):
-                    continue
-            copies.append(session.add_heralds(shard, rows.tobytes(), last_ns // 1000))
+                end_rows, rows = select_rows(rows, ~is_herald).tobytes(), select_rows(rows, is_herald)
+            session.queue_rows(partial(session.append_end_rows, end_rows, last_ns), due_ns)
+            if len(rows):
+                copies.append(session.add_heralds(shard, rows.tobytes(), last_ns // 1000))
+        for run, key, position, sequence in reservations:
+            host.runs[run].session.add_reservation(ReadyReport(run, key, pair=(position // 2, sequence)))
         if copies:
             self.copier.add_batch(copies)
 

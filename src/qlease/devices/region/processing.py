@@ -1,5 +1,6 @@
 """An executor's processors in real time. Every pair's age and every message's deadline is checked here."""
 
+from collections.abc import Callable
 from functools import partial
 from typing import Final
 
@@ -79,7 +80,7 @@ class StepProcessor:
             local_rows, self._locals = np.frombuffer(self._locals, tables.LOCAL_ROW), bytearray()
             local_rows = select_rows(local_rows, self._executor.mark_started(local_rows))
             self.cost_meter.add_rows(0, len(local_rows))
-            reporting.report_local_rows(self._host, local_rows)
+            self._report_when_due(reporting.report_local_rows, local_rows, local_rows["finished_ns"])
         if self._steps or self._messages:
             steps, messages = np.frombuffer(self._steps, tables.STEP), np.frombuffer(self._messages, tables.MESSAGE)
             self._steps, self._messages = bytearray(), bytearray()
@@ -130,9 +131,21 @@ class StepProcessor:
         host.added_latency_sum_ns += int(delays_ns.sum())
         for bucket, count in enumerate(np.bincount(_LATENCY_BUCKETS_NS.searchsorted(delays_ns)).tolist()):
             host.added_latency_counts[bucket] += count
-        reporting.report_steps(host, steps)
+        self._report_when_due(reporting.report_steps, steps, steps["due_ns"])
         if host.is_tracing:
             tracing.trace_corrections(host, select_rows(steps, is_end), self._compute_use_ns)
+
+    def _report_when_due(self, report: Callable[[DeviceHost, Records], None], rows: Records, times_ns: Records) -> None:
+        host = self._host
+
+        def report_started_rows(rows: Records) -> None:
+            report(host, select_rows(rows, self._executor.mark_started(rows)))
+
+        due_ns = int(times_ns.max(initial=0)) - host.pacing.report_wait_ns - self._events.offset_ns
+        if due_ns <= host.timeline.now_ns:
+            report(host, rows)
+        else:
+            host.timeline.schedule(due_ns, report_started_rows, rows.copy())
 
     def _compute_use_ns(self, declared_ns: Records, births_ns: Records) -> Records:
         """A use that is computed in time takes place at its declared time, or at the bound on the expiry before it."""
@@ -166,6 +179,6 @@ class StepProcessor:
             self._host.relay.send_rows(rows, self._compute_hold_ns(messages, RELAY_HOLD_SHARE))
 
     def _compute_hold_ns(self, messages: Records, share: float) -> int:
-        """Return `share` of the time until the first of `messages` is due. A long declared delay does not count."""
-        slack_ns = int(messages["time_ns"].min()) - self._events.real_ns
+        """Return `share` of the slack that the network leaves `messages`. A long declared delay does not count."""
+        slack_ns = int(messages["time_ns"].min()) - self._events.real_ns - 2 * self._host.relay.latency.round_trip_ns
         return round(share * min(max(slack_ns, 0), LOADED_LOOKAHEAD_NS))

@@ -43,8 +43,7 @@ def report_steps(host: DeviceHost, steps: Records) -> None:
                 _trace_local_operations(host, run, [key >> ATTEMPT_BITS], [end_ns], known_ns)
     rows = _build_rows(steps, host.events.offset_ns)
     for session, indices in _select_shards(host, rows["run"]):
-        session.report.end_rows += view_bytes(rows)[indices].tobytes()
-        session.latest_ns = max(session.latest_ns, 1000 * int(rows["time_us"][indices].max()))
+        session.append_end_rows(view_bytes(rows)[indices].tobytes(), 1000 * int(rows["time_us"][indices].max()))
     if relaxing_runs := _list_relaxing_runs(host):
         ends = select_rows(steps, (steps["kind"] == tables.END_STEP) & np.isin(steps["run"], relaxing_runs))
         for session, indices in _select_shards(host, ends["run"]):

@@ -13,7 +13,7 @@ from qlease.protocol.ledger_api import WorkerStatus
 class RoundTrips:
     """By processor, the round trips of its worker to its controller and its relays, and of its region to the backbone.
 
-    One that is not measured is 0.
+    The controller's relays count if they are slower, because they store its heralds. One that is not measured is 0.
     """
 
     def __init__(self, testbed: Testbed) -> None:
@@ -28,7 +28,8 @@ class RoundTrips:
     def update_values(self, layout: Layout, statuses: Mapping[int, WorkerStatus]) -> None:
         hosts = layout.processor_workers
         self.revision += 1
-        self.relays_ns[:] = [statuses[worker].relay_round_trip_ns if worker in statuses else 0 for worker in hosts]
+        relays_ns = [statuses[w].relay_round_trip_ns if w in statuses else 0 for w in range(layout.worker_count)]
+        self.relays_ns[:] = np.take(relays_ns, [hosts, layout.processor_controllers]).max(axis=0)
         self.controller_ns[:] = [
             _get_round_trip_ns(statuses, *workers) for workers in zip(hosts, layout.processor_controllers, strict=True)
         ]

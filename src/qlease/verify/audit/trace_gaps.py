@@ -6,7 +6,7 @@ import math
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from qlease.ledger.finality import compute_max_lookahead_ns
+from qlease.ledger.finality import compute_max_report_wait_ns
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import SECOND
 from qlease.protocol.layout import Layout
@@ -47,7 +47,8 @@ def list_untraced_periods(
     Its `trace` setting was off, or its disk accepted no new file.
     """
     # A process computes heralds ahead, so its last ones are dated after its successor's start.
-    lookahead_s = compute_max_lookahead_ns(testbed, layout.settings) / SECOND
+    # Only a network with tens of milliseconds of latency makes that longer, and the audit does not excuse it.
+    lookahead_s = compute_max_report_wait_ns(testbed, layout.settings) / SECOND
     for worker in range(layout.worker_count):
         start = exited_at = -math.inf
         for extent in (extent for extent in extents if extent.worker == worker):
