@@ -33,6 +33,7 @@ from qlease.protocol.quorum import is_majority
 from qlease.raft.inspection import needs_migration
 from qlease.raft.messages import RecoveryStatus
 from qlease.raft.service import GetRecoveryStatus, GetReplicaStatus, ReplicaStatus
+from qlease.runtime.logs import read_exit_reason
 from qlease.runtime.processes.controls import read_process_state
 from qlease.runtime.runner import PROBE_PREFIX
 
@@ -382,11 +383,7 @@ class ClusterHandle:
 
     def _read_last_error(self, name: str) -> str:
         path = self.directory.get_log_file(name)
-        line = ""
-        with contextlib.suppress(OSError, IndexError, KeyError, TypeError, msgspec.DecodeError):
-            line = path.read_text(errors="replace").splitlines()[-1]
-            line = msgspec.json.decode(line)["exception"].splitlines()[-1]
-        return f"{line[:500]} (log: {path})"
+        return f"{read_exit_reason(path)[:500]} (log: {path})"
 
 
 def _get_function(name: str) -> str:

@@ -1,11 +1,18 @@
 """Structured logs: one JSON object per line on standard error."""
 
 import logging
+from pathlib import Path
 
 import msgspec
 
 _STANDARD_ATTRIBUTES = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
 _encoder = msgspec.json.Encoder(enc_hook=str)
+
+
+class _Record(msgspec.Struct):
+    level: str
+    message: str
+    exception: str = ""
 
 
 class JsonFormatter(logging.Formatter):
@@ -34,3 +41,19 @@ def configure_logging(node_name: str) -> None:
     handler.setFormatter(JsonFormatter(node_name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
     logging.captureWarnings(True)
+
+
+def read_exit_reason(path: Path) -> str:
+    """Return the last line of a log that is not a warning; of a record, its exception or else its message."""
+    try:
+        lines = path.read_text(errors="replace").splitlines()
+    except OSError as error:
+        return f"cannot read the log: {error.strerror}"
+    for line in reversed(lines):
+        try:
+            record = msgspec.json.decode(line, type=_Record)
+        except msgspec.DecodeError:
+            return line
+        if record.level != "warning":
+            return (record.exception or record.message).strip().rpartition("\n")[2]
+    return ""
