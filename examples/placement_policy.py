@@ -10,7 +10,7 @@ from qlease.scheduler.policy import PlacementPolicy, PlacementRequest
 
 
 class FirstFitPolicy(PlacementPolicy):
-    """Gives each part, largest first, the processor with the lowest index that has room for it."""
+    """Gives each part, largest first, the processor with the lowest index that has capacity for it."""
 
     def choose_processors(self, request: PlacementRequest) -> list[int]:
         qubit_counts = request.demand.qubit_counts

@@ -33,7 +33,7 @@ def measure_logical_error_rate(distance: int, link_fidelity: float, shots: int =
         two_qubit_gate_error=LOCAL_ERROR,
         readout_error=LOCAL_ERROR,
     )
-    # The default would take hundreds of executions for the sake of idle errors, which are small at this T2.
+    # The default would take hundreds of executions because of idle errors, which are small at this T2.
     job = VirtualCluster(testbed).submit(circuit, partition=partition, executions=1, shots=shots, seed=1)
     detectors, observables = job.fetch_detection_events(bit_packed=True)
     matching = pymatching.Matching.from_stim_circuit(job.fetch_stim_circuit())

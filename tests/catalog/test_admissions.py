@@ -166,7 +166,7 @@ def test_retransmissions_of_an_estimate_add_no_task(monkeypatch):
     assert len(send_waiting_estimates(CatalogCluster(), monkeypatch, 5).tasks) == 5
 
 
-def test_estimates_of_one_user_leave_room_for_the_decisions_of_another(monkeypatch):
+def test_estimates_of_one_user_leave_capacity_for_the_decisions_of_another(monkeypatch):
     monkeypatch.setattr(decisions, "MAX_TASK_COUNT", 16)
     queue = send_waiting_estimates(CatalogCluster(), monkeypatch, 20)
     with pytest.raises(OverloadedError, match="14 of user heavy"):

@@ -29,7 +29,7 @@ def test_earlier_deadline_is_refused_only_if_it_could_make_a_sampling_program_la
     cluster.admit_program(build_sampled_demand(8, 27), "second")
 
 
-def test_progress_of_a_sampling_program_leaves_room_for_a_small_deadline():
+def test_progress_of_a_sampling_program_leaves_capacity_for_a_small_deadline():
     cluster = CatalogCluster()
     cluster.submit_program(build_sampled_demand(12, 34), "first").is_sampling = True
     cluster.run_for(10)

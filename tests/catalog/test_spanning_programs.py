@@ -119,7 +119,7 @@ def test_deadline_that_a_later_region_cannot_start_is_refused_and_holds_nothing(
 
 
 @pytest.mark.parametrize("is_drained", [False, True], ids=["holding the first region", "leaving a drained region"])
-def test_flood_through_one_region_leaves_room_in_the_queue_of_another(is_drained):
+def test_flood_through_one_region_leaves_capacity_in_the_queue_of_another(is_drained):
     cluster = RegionalCluster(max_queued_programs=64, data_qubit_count=64)
     for processor in (0, 1, 2) if is_drained else ():
         cluster.call(cluster.groups[0], SetDrained(True, processor=processor), NoneType)

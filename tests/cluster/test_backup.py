@@ -131,7 +131,7 @@ def test_stopped_backup_omits_a_replica_of_an_abandoned_history(tmp_path, progra
         create_backup(cluster, tmp_path / "ambiguous")
 
 
-def test_backup_keeps_the_outages_that_the_audit_excuses(tmp_path, program_id):
+def test_backup_keeps_the_outages_that_the_audit_exempts(tmp_path, program_id):
     (cluster := start_cluster(tmp_path / "data", OPTIONS)).stop()
     create_backup(cluster, tmp_path / "second")
     restore_backup(tmp_path / "second", tmp_path / "restored")

@@ -134,7 +134,7 @@ def test_backups_show_the_outages_of_a_majority_and_no_other(tmp_path):
     replicas, group = list_replicas(cluster.layout), cluster.layout.list_ledger_replicas(0)
     commit_times, fault_times = [], []
 
-    def list_excused_faults(backup_name):
+    def list_exempt_faults(backup_name):
         outages = read_outages(ClusterDirectory(tmp_path / backup_name), 0, group, lambda: commit_times)
         return [any(start < fault_time < end for start, end in outages) for fault_time in fault_times]
 
@@ -149,11 +149,11 @@ def test_backups_show_the_outages_of_a_majority_and_no_other(tmp_path):
                 open_cluster(tmp_path / hosts[coordinator]).start_node(group[coordinator])
             cluster.wait_until_ready(replicas)
         create_backup(open_cluster(tmp_path / hosts[0]), tmp_path / "first")
-    assert list_excused_faults("first") == [False, True]
+    assert list_exempt_faults("first") == [False, True]
     for host in hosts:
         shutil.rmtree(tmp_path / host)
     restore_backup(tmp_path / "first", tmp_path / hosts[0])
     with run_hosts(tmp_path, hosts):
         cluster.wait_until_ready(replicas)
         create_backup(open_cluster(tmp_path / hosts[1]), tmp_path / "second")
-    assert list_excused_faults("second") == [False, True]
+    assert list_exempt_faults("second") == [False, True]

@@ -9,7 +9,7 @@ from qlease.cluster.config import Address
 from qlease.cluster.deployment.cost_model import REFERENCE_ITERATION_NS
 from qlease.cluster.deployment.inventory import Host
 from qlease.cluster.deployment.planner import plan_deployment
-from qlease.cluster.diagnostics.doctor import collect_measurements, judge_measurements
+from qlease.cluster.diagnostics.doctor import assess_measurements, collect_measurements
 from qlease.cluster.diagnostics.probe import HostMeasurement, Latency
 from qlease.cluster.options import ClusterOptions, build_local_config
 from tests.cluster.test_planner import build_hosts, build_plan
@@ -26,8 +26,8 @@ def build_measurement(*p99s_ms, p50_ms=0.1, **fields):
     return msgspec.structs.replace(HostMeasurement(1, REFERENCE_ITERATION_NS, fast, fast, round_trips, True), **fields)
 
 
-def judge_equal_workers(config, measurement):
-    return judge_measurements(config, dict.fromkeys(config.layout.list_workers(), measurement), [])
+def assess_equal_workers(config, measurement):
+    return assess_measurements(config, dict.fromkeys(config.layout.list_workers(), measurement), [])
 
 
 @pytest.mark.parametrize(
@@ -41,7 +41,7 @@ def judge_equal_workers(config, measurement):
     ],
 )
 def test_routes_follow_from_the_measured_round_trips(config, p50_ms, p99_ms, is_met, has_all_routes):
-    report = judge_equal_workers(config, build_measurement(p99_ms, p50_ms=p50_ms))
+    report = assess_equal_workers(config, build_measurement(p99_ms, p50_ms=p50_ms))
     assert report.can_meet_lifetime == is_met == (not report.problems)
     assert (report.routes.usable_route_count == report.routes.route_count) == has_all_routes
     assert bool(report.warnings) == (is_met and not has_all_routes)
@@ -56,7 +56,7 @@ def test_figures_never_contradict_the_verdict(config):
             name: build_measurement(3 + random.uniform(0, limit_ms), p50_ms=random.uniform(0, 3))
             for name in config.layout.list_workers()
         }
-        report = judge_measurements(config, measurements, [])
+        report = assess_measurements(config, measurements, [])
         verdicts.add(report.can_meet_lifetime)
         assert report.can_meet_lifetime == (report.added_latency_ms <= report.latency_budget_ms)
         assert report.can_meet_lifetime == (report.routes.usable_link_count == 180) == (not report.problems)
@@ -65,7 +65,7 @@ def test_figures_never_contradict_the_verdict(config):
 
 def test_goodput_follows_the_speed_of_the_cores(config):
     slow, slower = (
-        judge_equal_workers(config, build_measurement(1, cpu_iteration_ns=factor * REFERENCE_ITERATION_NS))
+        assess_equal_workers(config, build_measurement(1, cpu_iteration_ns=factor * REFERENCE_ITERATION_NS))
         for factor in (2, 4)
     )
     assert slow.estimated_goodput == pytest.approx(2 * slower.estimated_goodput, abs=2) and "CPU" in slow.goodput_limit
@@ -76,7 +76,7 @@ def test_estimate_for_one_machine_omits_the_network_of_a_deployment():
     local = build_local_config(ClusterOptions(), 3)
     addresses = dict.fromkeys(local.layout.list_node_names(), Address("127.0.0.1", 7400))
     measurement = build_measurement(1, core_count=3, cpu_iteration_ns=65)
-    report = judge_equal_workers(msgspec.structs.replace(local, addresses=addresses), measurement)
+    report = assess_equal_workers(msgspec.structs.replace(local, addresses=addresses), measurement)
     # Three such cores made 30,690 a second.
     assert report.estimated_goodput == pytest.approx(30_690, rel=0.15)
 
@@ -87,12 +87,12 @@ def test_one_slow_host_is_the_limit():
         plan.layout.list_workers(), build_measurement(1, cpu_iteration_ns=REFERENCE_ITERATION_NS)
     )
     measurements["worker-3"] = build_measurement(1, cpu_iteration_ns=8 * REFERENCE_ITERATION_NS)
-    assert "(worker-3)" in judge_measurements(plan, measurements, []).goodput_limit
+    assert "(worker-3)" in assess_measurements(plan, measurements, []).goodput_limit
 
 
 def test_worker_that_was_denied_real_time_priority_is_named(config):
     measurements = {"worker-0": build_measurement(0.5, has_real_time_priority=False)}
-    (warning,) = judge_measurements(config, measurements, []).warnings
+    (warning,) = assess_measurements(config, measurements, []).warnings
     assert "real-time priority" in warning and "worker-0" in warning
 
 
@@ -105,7 +105,7 @@ def test_stalled_measurement_is_repeated_and_only_a_persistently_slow_host_is_na
     }
     measurements = collect_measurements(layout, list(pending), lambda names: {n: pending[n].pop(0) for n in names})
     assert not any(pending.values())
-    late_problem, link_problem = judge_measurements(
+    late_problem, link_problem = assess_measurements(
         config, measurements | {"worker-3": measurements["worker-0"]}, []
     ).problems
     link_count = sum(2 in (layout.processor_workers[end] for end in ends) for ends in layout.testbed.links)

@@ -91,7 +91,7 @@ def test_sequential_route_starts_at_its_slow_end_for_gates_in_both_directions(sl
     assert 0.5 < run_lone_program(cluster, submission)[1] < 1.5
 
 
-def test_admission_judges_the_hops_of_a_pool_as_parallel_under_either_swapping_setting():
+def test_admission_models_the_hops_of_a_pool_as_parallel_under_either_swapping_setting():
     testbed = Testbed(build_line_testbed(4, pair_lifetime_ms=100))
     parallel, sequential = (
         RouteModel(testbed, Settings(policy="reserve-after-herald", swapping=swapping)).get_profile((0, 1, 2, 3))

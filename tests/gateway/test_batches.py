@@ -169,7 +169,7 @@ def test_admissions_are_renewed_while_the_programs_are_stored(gateway, cluster, 
 def test_admission_that_may_have_lapsed_is_decided_again(gateway, cluster, monkeypatch, path, body, request_type):
     async def delay_and_then_refuse(_request):
         if len(cluster.list_requests(request_type)) > 1:
-            raise OverloadedError("quota: another program took the room", 1.0, "quota")
+            raise OverloadedError("quota: another program took the capacity", 1.0, "quota")
         await asyncio.sleep(0.1)
 
     monkeypatch.setattr("qlease.gateway.submission.programs.ADMISSION_LAPSE_S", 0.05, raising=False)

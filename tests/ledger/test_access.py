@@ -79,7 +79,7 @@ def test_abandoning_leaves_an_existing_program_unchanged(shard, wait_s):
     assert shard.call(api.GetProgram("0a", None)).state in ("running", "completed")
 
 
-def test_refusals_of_one_user_leave_room_for_those_of_another(shard, monkeypatch):
+def test_refusals_of_one_user_leave_capacity_for_those_of_another(shard, monkeypatch):
     for module in (access, refusal_shares):
         monkeypatch.setattr(module, "MAX_REFUSAL_COUNT", 16)
     with pytest.raises(UnavailableError, match="14 refusals of user heavy"):

@@ -1,4 +1,4 @@
-"""An upgrade starts only if the disk has room to convert every replica."""
+"""An upgrade starts only if the disk has space to convert every replica."""
 
 import contextlib
 import shutil
@@ -23,7 +23,7 @@ def history(tmp_path):
     return History(ARCHIVES[0].with_name("0.5.0.tar.xz"), tmp_path)
 
 
-def test_start_without_room_for_all_replicas_converts_none(history, monkeypatch):
+def test_start_without_disk_space_for_all_replicas_converts_none(history, monkeypatch):
     replicas = [path.parent for path in history.directory.glob(f"nodes/*/{RECORDS_FILE}")]
     cluster_file = (history.directory / "cluster.json").read_bytes()
     free_bytes = sum(map(estimate_migration_bytes, replicas)) - 1

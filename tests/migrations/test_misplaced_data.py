@@ -18,7 +18,7 @@ from qlease.cluster.options import ClusterOptions
 from qlease.migrations.cluster.log_comparison import (
     StoredPositions,
     Verdict,
-    judge_log,
+    assess_log,
     list_end_indices,
     summarize_log,
 )
@@ -129,7 +129,7 @@ def test_replica_that_is_far_behind_a_single_peer_is_named_as_the_one_to_empty(t
     log, peer_log = StoredPositions(nodes / name), StoredPositions(nodes / peer)
     summaries = {peer: summarize_log(peer_log, Verdict("undecided"), list_end_indices(log)), "ledger-0-c2": None}
     pattern = "Start ledger-0-c2.* ledger-0-c1 has the longest log.* keep it, and move the files of ledger-0-c0 away"
-    assert re.search(pattern, judge_log(name, log, summaries).reason)
+    assert re.search(pattern, assess_log(name, log, summaries).reason)
 
 
 @pytest.mark.cluster

@@ -51,7 +51,13 @@ class FaultRun:
     def list_faults(self):
         """Return each fault with its weight."""
         faults = [self.crash_member, self.restart_member, self.cut_links, self.heal_faults, self.pause_member]
-        faults += [self.copy_disk, self.break_disk, self.corrupt_running_member, self.crash_group, self.bounce_member]
+        faults += [
+            self.copy_disk,
+            self.break_disk,
+            self.corrupt_running_member,
+            self.crash_group,
+            self.crash_and_restart_member,
+        ]
         faults += [self.depose_leader, self.restore_service]
         weights = [self.random.choice([0, 1, 3]) for _ in faults]
         weights[1], weights[3], weights[-2], weights[-1] = 3, 1, 3, 2
@@ -150,7 +156,7 @@ class FaultRun:
             if name not in self.group.processes and self.random.random() < 0.7:
                 self.start_member(name)
 
-    def bounce_member(self, name):
+    def crash_and_restart_member(self, name):
         if name in self.group.processes:
             self.group.crash(name, tear=True)
         self.start_member(name)

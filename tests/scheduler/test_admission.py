@@ -230,7 +230,7 @@ def test_queue_is_bounded_for_any_number_of_users():
     assert len(scheduler.admit_until_refused("interactive", BELL)[0]) == 8
 
 
-def test_moderate_users_leave_room_in_the_queue_for_light_users():
+def test_moderate_users_leave_capacity_in_the_queue_for_light_users():
     scheduler = Scheduler(SMALL, max_running_programs=4, max_queued_programs=160, max_backlog_s=1e6)
     scheduler.admit_until_refused("flooding")
     scheduler.admit_until_refused("moderate")
@@ -274,7 +274,7 @@ def test_hot_link_does_not_exclude_programs_elsewhere(qubit_count, resource):
     assert scheduler.admit_program("user").plan.placement.routes != (((0, 1),),)
 
 
-def test_program_that_waits_for_a_hot_link_starts_when_it_has_room():
+def test_program_that_waits_for_a_hot_link_starts_when_it_has_capacity():
     scheduler = Scheduler()
     programs = [scheduler.admit_program("user", build_demand(pinned=(0, 1), depth=10)) for _ in range(5)]
     assert not programs[-1].is_running

@@ -96,7 +96,7 @@ def test_wide_program_builds_one_table_of_routes_in_each_step(monkeypatch):
     assert (sum(built_counts), max(built_counts)) == (8, 1)
 
 
-def test_region_grows_until_enough_processors_have_room():
+def test_region_grows_until_enough_processors_have_capacity():
     network = build_network(LARGE)
     fits = np.arange(network.processor_count) % 20 == 0
     region = select_region(network, 8, fits, np.zeros(network.link_count), None)

@@ -109,7 +109,7 @@ def test_programs_that_can_never_fit_the_memory_are_refused_for_good():
     assert (caught.value.http_status, caught.value.resource) == (422, "memory")
 
 
-def test_memory_counts_each_program_once_until_its_shard_releases_it_and_leaves_room_for_others():
+def test_memory_counts_each_program_once_until_its_shard_releases_it_and_leaves_capacity_for_others():
     def assert_refused(user, size):
         with pytest.raises(OverloadedError, match="memory: "):
             admit_batch(scheduler, user, 1, BELL, size * MIB)

@@ -320,7 +320,7 @@ def test_completed_program_without_its_counts(case):
 
 
 @pytest.mark.parametrize("has_restarted", [False, True])
-def test_epoch_without_traces_is_excused_only_before_a_restart(has_restarted):
+def test_epoch_without_traces_is_exempted_only_before_a_restart(has_restarted):
     cluster = create_cluster()
     job = submit_mirror_program(cluster, executions=8)
     wait_for_results(cluster, job, 5 * SECOND)

@@ -130,7 +130,7 @@ def test_skew_of_network_time_causes_no_violation(tmp_path):
 
 @pytest.mark.parametrize("kept_fraction", [0, 0.5])
 @pytest.mark.parametrize(("worker", "promises"), [("worker-0", {"P1", "P5"}), ("worker-1", {"P1"})])
-def test_lost_tail_is_excused_only_after_an_unclean_exit(directory, worker, promises, kept_fraction):
+def test_lost_tail_is_exempted_only_after_an_unclean_exit(directory, worker, promises, kept_fraction):
     """Only the controller traces heralds."""
     path, records = read_trace(directory, worker)
     write_trace(path, records[: int(kept_fraction * len(records))], is_closed=False)
@@ -170,7 +170,7 @@ def test_a_short_run_of_zeros_ends_the_trace(directory):
 
 
 @pytest.mark.parametrize("missing_from", ["synced part", "next process", "other worker"])
-def test_record_outside_the_lost_tail_is_not_excused(directory, missing_from):
+def test_record_outside_the_lost_tail_is_not_exempted(directory, missing_from):
     path, records = read_trace(directory, "worker-1")
     if missing_from == "synced part":
         write_trace(path, records[20:], is_closed=False)

@@ -85,7 +85,7 @@ def test_every_admitted_deadline_of_a_random_batch_is_met(seeds, coordinator_cou
     assert compute_admitted_share(outcomes) > 0.5
 
 
-def test_pinned_batch_leaves_room_for_a_deadline_on_another_link():
+def test_pinned_batch_leaves_capacity_for_a_deadline_on_another_link():
     layout = build_layout(TestbedSpec(**GRID), coordinator_count=1, settings=Settings(max_running_programs=24))
     (cluster := SimulatedCluster(layout)).run_until(SECOND)
     submission = replace(build_submission(1, 100), pinned=True)

@@ -50,7 +50,7 @@ def test_majority_that_never_returns_is_an_outage_without_an_end(tmp_path):
 
 
 @pytest.mark.parametrize(("restart", "expected"), [([], (80, math.inf)), ([(90, "started")], (80, 90))])
-def test_exits_whose_starts_were_rotated_away_excuse_no_period_with_commits(tmp_path, restart, expected):
+def test_exits_whose_starts_were_rotated_away_exempt_no_period_with_commits(tmp_path, restart, expected):
     events = {"a": [(10, "exited"), *restart], "b": [(20, "exited"), *restart], "c": []}
     assert infer_outages(tmp_path, events, [5, 15, 25, 80]) == [expected]
 

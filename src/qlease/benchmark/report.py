@@ -165,7 +165,7 @@ def build_report(run: RunRecord) -> BenchmarkReport:
         send_delay_s=send_delay_s,
         download_s=compute_percentiles(job.download_s for job in measured),
         dashboard_refresh_s=compute_percentiles(run.load.dashboard_refreshes_s),
-        generator=_judge_generator(run.load.usages, send_delay_s),
+        generator=_assess_generator(run.load.usages, send_delay_s),
         retry_count=run.load.retry_count,
         groups=_build_groups(jobs),
         on_time_share=compute_share(on_time_count, on_time_count + late_count),
@@ -210,7 +210,7 @@ def _build_waits(jobs: Sequence[JobRecord]) -> dict[str, WaitReport]:
     }
 
 
-def _judge_generator(usages: list[GeneratorUsage], send_delay_s: Percentiles | None) -> GeneratorReport:
+def _assess_generator(usages: list[GeneratorUsage], send_delay_s: Percentiles | None) -> GeneratorReport:
     delays = filter(None, (send_delay_s, *(usage.loop_delay_s for usage in usages)))
     is_late = any(percentiles.p99 > MAX_GENERATOR_DELAY_S for percentiles in delays)
     return GeneratorReport(is_late or any(usage.cpu_share > MAX_GENERATOR_CPU_SHARE for usage in usages), usages)

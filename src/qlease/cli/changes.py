@@ -123,7 +123,7 @@ def remove_cluster_host(
     name: Annotated[str, typer.Argument(metavar="NAME")],
     plan_directory: PlanOption,
     is_lost: Annotated[
-        bool, typer.Option("--lost", help="Declare its disks gone for good, so that no election waits for them.")
+        bool, typer.Option("--lost", help="Declare its disks permanently lost, so that no election waits for them.")
     ] = False,
     timeout_s: TimeoutOption = 600,
 ) -> None:

@@ -25,7 +25,7 @@ OutagesOption = Annotated[
     typer.Option("--outage", metavar="START..END", help="Unix seconds without a majority, for P5; repeatable."),
 ]
 CompleteTracesOption = Annotated[
-    bool, typer.Option("--complete-traces", help="No worker's machine lost power: excuse no missing trace record.")
+    bool, typer.Option("--complete-traces", help="No worker's machine lost power: exempt no missing trace record.")
 ]
 AuditedShardsOption = Annotated[
     list[int] | None, typer.Option("--shard", metavar="N", help="Check only this shard; repeatable [all].")

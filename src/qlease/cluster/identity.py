@@ -15,7 +15,7 @@ import msgspec
 from qlease.cluster.checked_records import load_replica_superblock, read_record, update_replica_superblock, write_record
 from qlease.cluster.config import ClusterConfig, list_replica_groups, list_replicas
 from qlease.cluster.directory import ClusterDirectory, create_directory, tolerate_full_disk, write_file_atomically
-from qlease.migrations.cluster.log_comparison import StoredPositions, Verdict, judge_stopped_group
+from qlease.migrations.cluster.log_comparison import StoredPositions, Verdict, assess_stopped_group
 from qlease.migrations.cluster.replica_content import read_replica_content
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import Testbed
@@ -106,7 +106,7 @@ class IdentityChecker:
         logs = {name: StoredPositions(self._directory.get_node_directory(name)) for name in names}
         superblocks = {name: load_replica_superblock(self._directory.get_node_directory(name)) for name in names}
         history_ids = {name: superblocks[name].history_id for name in verified_names}
-        verdicts = judge_stopped_group(logs, history_ids, list(filter(self.has_owner, names)))
+        verdicts = assess_stopped_group(logs, history_ids, list(filter(self.has_owner, names)))
         if reasons := [verdict.reason for verdict in verdicts.values() if verdict.state == "refused"]:
             raise InvalidInputError(f"in {self._directory.nodes}, {'. '.join(reasons)}")
         return {name: verdict for name, verdict in verdicts.items() if name not in verified_names}

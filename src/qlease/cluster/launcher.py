@@ -78,7 +78,7 @@ def _start_supervisor(directory: ClusterDirectory, options: ClusterOptions) -> s
     check_data_directory(directory)
     check_file_access(directory)
     with lock_directory(directory) as lock, contextlib.closing(PortBindings()) as bindings:
-        _make_room_to_start(directory)
+        _release_disk_space_if_low(directory)
         check_conversion_space(directory.nodes.glob("*"))
         config = _load_or_create_config(directory, options)
         names = [*config.cluster_map.list_node_names(), *(config.layout.origin or config.layout).list_node_names()]
@@ -113,7 +113,7 @@ def _start_supervisor(directory: ClusterDirectory, options: ClusterOptions) -> s
             )
 
 
-def _make_room_to_start(directory: ClusterDirectory) -> None:
+def _release_disk_space_if_low(directory: ClusterDirectory) -> None:
     if shutil.disk_usage(directory.path).free < _MIN_START_FREE_BYTES:
         from qlease.storage.records.database import release_disk_space
 

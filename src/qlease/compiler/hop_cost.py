@@ -62,7 +62,7 @@ def estimate_max_hop_count(demand: Demand, testbed: Testbed) -> int:
 def _embed_in_typical_neighborhood(
     part_weights: NDArray[np.float64], testbed: Testbed, is_weighted: bool = True
 ) -> NDArray[np.float64] | None:
-    """Return the distances between the parts in the median embedding, or None if no neighborhood has room."""
+    """Return the distances between the parts in the median embedding, or None if no neighborhood has capacity."""
     candidates = [
         _embed_parts(part_weights, distances)
         for distances in _list_neighborhoods(testbed, is_weighted)

@@ -75,7 +75,7 @@ class ExperimentResult(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def decide_verdict(runs: Sequence[RunResult]) -> Verdict:
-    """A default that misses a target fails. If a control meets every target, the conditions were too mild."""
+    """A default that misses a target fails. If a control meets every target, the conditions were not severe enough."""
     if any(run.missed for run in runs if not run.is_control):
         return "failed"
     return "passed" if all(run.missed for run in runs if run.is_control) else "inconclusive"

@@ -55,12 +55,12 @@ class OverviewBuilder:
 
     async def build_overview(self, request: ReadOverview) -> Overview:
         interval_s, owner = self._poll_interval.count_poll(), request.owner_filter
-        is_crowded = interval_s > MIN_POLL_INTERVAL_S
+        is_throttled = interval_s > MIN_POLL_INTERVAL_S
         queries = [ListPrograms(owner, MAX_INDEXED_LIMIT), ListPrograms(owner, MAX_UNFINISHED_COUNT, None, True)]
         listings = await asyncio.gather(
-            *(self._fetch_listing(request.user, item, is_crowded) for item in queries[: 1 + request.has_unfinished])
+            *(self._fetch_listing(request.user, item, is_throttled) for item in queries[: 1 + request.has_unfinished])
         )
-        max_age_s = interval_s if is_crowded else None
+        max_age_s = interval_s if is_throttled else None
         health = await self._node_health.get_value(max_age_s)
         summary = self._summaries.encode_summary(await self._health.cluster_status.get_value(max_age_s), [], [], owner)
         known_health, known_devices, known_listings = [*request.tag.split("-"), "", ""][:3]

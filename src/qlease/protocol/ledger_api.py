@@ -377,7 +377,7 @@ class ProgramDemand(msgspec.Struct, frozen=True):
 class ProgramProgress(msgspec.Struct, frozen=True, array_like=True):
     """An unfinished program. One whose `is_sampling` is set no longer uses the testbed.
 
-    `deferred_ns` is for how long its shard has had no room for its run. `remaining_path_fraction` is the share of its
+    `deferred_ns` is for how long its shard has deferred its run. `remaining_path_fraction` is the share of its
     critical path that is not committed, and `path_ns` that path's nominal duration. Both are 0 without a deadline.
     """
 

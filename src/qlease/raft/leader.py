@@ -162,7 +162,7 @@ class Leader:
         for progress in self._progress.values():
             progress.heartbeat_interval_ns = heartbeat_interval_ns
             if is_blocked and progress.match_index <= member.log.commit_index:
-                progress.hasten_heartbeat()
+                progress.advance_heartbeat_deadline()
                 due_ns = min(due_ns, now_ns + member.resend_interval_ns)
             pause_ns = self._compute_transfer_pause(progress, now_ns) if progress.transfer else 0
             due_ns = min(due_ns, progress.advance(now_ns, grace_ns, load_grace_ns, pause_ns))

@@ -16,7 +16,7 @@ class Membership:
     """
 
     def __init__(self, storage: Storage, members: Sequence[str], preferred_leader: str | None) -> None:
-        # The members whose disks an operator has declared to be gone for good.
+        # The members whose disks an operator has declared to be permanently lost.
         self.lost_names: set[str] = set()
         # Whether a peer has shown that the removal of this replica is committed.
         self.is_removed = False

@@ -99,8 +99,8 @@ def iterate_batches(
     while start < job.shots and (limit_s is None or meter.spent_s < limit_s):
         size = circuit.batch_size
         if limit_s is not None:
-            affordable_shots = math.ceil(start * (limit_s / meter.spent_s - 1)) if meter.spent_s else size
-            size = max(1, min(size, start + 8, _MAX_LIMITED_BATCH_SHOTS, affordable_shots))
+            shots_within_budget = math.ceil(start * (limit_s / meter.spent_s - 1)) if meter.spent_s else size
+            size = max(1, min(size, start + 8, _MAX_LIMITED_BATCH_SHOTS, shots_within_budget))
         executions, start = order[start : start + size] * job.executions // job.shots, start + size
         clbits = np.zeros((circuit.operations.clbit_count, len(executions)), dtype=np.uint8)
         for sampler, errors in zip(samplers, circuit.draw_errors(executions, generator), strict=True):

@@ -124,7 +124,7 @@ class _Planner:
     def assign_hosts(self, layout: Layout, groups: list[list[Host]], demand: float) -> dict[str, str]:
         """Put each node, heaviest first, on the host whose load is then the least. Workers and spares come last.
 
-        Loads include the worst loss of one coordinator, so a leader's successor gets a host with room for leading.
+        Loads include the worst loss of one coordinator, so a leader's successor gets a host with capacity for leading.
         """
         cores = self.tabulate_cores(layout, demand)
         names: dict[int | None, list[str]] = collections.defaultdict(list)

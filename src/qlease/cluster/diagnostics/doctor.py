@@ -59,7 +59,7 @@ def examine_cluster(cluster: ClusterHandle) -> DoctorReport:
     silent_names += [name for name in chosen_names if name not in measurements]
     connectivity = check_connectivity(cluster, reachable)
     silent_names += [name for name in connectivity.silent_names if name not in silent_names]
-    report = judge_measurements(cluster.config, measurements, silent_names, connectivity)
+    report = assess_measurements(cluster.config, measurements, silent_names, connectivity)
     # A replica that waits, or whose group has no leader, still answers every probe.
     nodes = cluster.list_nodes()
     waits = [f"{node.name} waits: {node.wait_reason}" for node in nodes if node.wait_reason]
@@ -87,7 +87,7 @@ def collect_measurements(
     return measurements
 
 
-def judge_measurements(
+def assess_measurements(
     config: ClusterConfig,
     measurements: dict[str, HostMeasurement],
     silent_names: list[str],

@@ -45,13 +45,13 @@ SATURATED_CPU_SHARE: Final = 0.9
 LEADER_NICENESS_DECREMENT: Final = 6
 
 
-def is_crowded(config: ClusterConfig) -> bool:
+def is_oversubscribed(config: ClusterConfig) -> bool:
     """Return whether workers outnumber the cores. With a higher priority they would then starve the replicas."""
     return config.is_local and config.layout.worker_count > len(os.sched_getaffinity(0))
 
 
 def is_latency_critical(config: ClusterConfig, name: str) -> bool:
-    return get_role(name) == "relay" or (get_role(name) in DEVICE_ROLES and not is_crowded(config))
+    return get_role(name) == "relay" or (get_role(name) in DEVICE_ROLES and not is_oversubscribed(config))
 
 
 def request_cluster_share(config: ClusterConfig) -> bool:
@@ -60,7 +60,7 @@ def request_cluster_share(config: ClusterConfig) -> bool:
     A kernel that shares the CPU by session gives a whole cluster in one session the weight of any one other job.
     """
     has_weight = config.layout.settings.real_time_priority and set_session_niceness(CLUSTER_NICENESS)
-    return config.is_local and not has_weight and not is_crowded(config)
+    return config.is_local and not has_weight and not is_oversubscribed(config)
 
 
 async def lower_session_share(name: str) -> None:

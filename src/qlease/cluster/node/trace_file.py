@@ -18,7 +18,7 @@ from qlease.runtime.network.framing import HEADER, FrameDecoder, encode_frame, e
 from qlease.storage.file_system import sync_path
 
 TRACE_SUFFIX: Final = ".trace-v1"
-# A full disk has no room for a record, so the name shows that the worker has outlived its trace.
+# A full disk has no space for a record, so the name shows that the worker has outlived its trace.
 ABANDONED_SUFFIX: Final = f".abandoned{TRACE_SUFFIX}"
 READ_CHUNK_BYTES: Final = 1 << 20
 MAX_TRAILER_BYTES: Final = 64

@@ -81,7 +81,7 @@ class _Emitter:
             qubit = state.home
             if location not in (AS_WRITTEN, output.parts[qubit]) and not pin.needs_home:
                 is_worthwhile = block.gate_count > 1 or (index, pin.wire) in self._next_uses
-                if location not in state.copies and is_worthwhile and self._make_room(location, index):
+                if location not in state.copies and is_worthwhile and self._ensure_free_qubit(location, index):
                     self._copy_wire(pin.wire, location, source)
                 if location in state.copies:
                     qubit = state.copies[location]
@@ -125,7 +125,7 @@ class _Emitter:
             self._output.add_gate(gate, qubit, source)
         self._axes[qubit] = axis
 
-    def _make_room(self, part: int, index: int) -> bool:
+    def _ensure_free_qubit(self, part: int, index: int) -> bool:
         """Return whether `part` has a free qubit. If it has none, release the copy whose next block is the latest."""
         if self._released[part] or self._sizes[part] < self._data_qubits[part]:
             return True
@@ -164,7 +164,7 @@ class _Emitter:
         state = self._wires[wire]
         if part not in state.copies:
             # A plan keeps the wires of a part within its data qubits, so a copy can always give way.
-            self._make_room(part, -1)
+            self._ensure_free_qubit(part, -1)
             self._copy_wire(wire, part, source)
         self._copy_uses[part].pop(wire, None)
         old_home, state.home = state.home, state.copies.pop(part)

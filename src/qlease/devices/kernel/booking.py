@@ -1,4 +1,4 @@
-"""Starts attempts. One pair is ordered at once. A route with more is *booked* when all of its devices have room.
+"""Starts attempts. One pair is ordered at once. A route with more is *booked* when all of its devices have capacity.
 
 A booking claims a slot for each half that may wait at a processor, and one slot always stays unclaimed. So halves
 never wait for slots in a cycle. The attempts between two parts book in order of their deadlines, and hold nothing until
@@ -119,7 +119,7 @@ def retry_waiter(tables: Tables, resource: int) -> None:
     elif kind == CLAIM_STOP:
         is_blocked = find_claim_blocker(tables, owner, argument) == resource
     else:
-        is_blocked = not _has_room_to_start(tables, owner, argument)
+        is_blocked = not _has_start_capacity(tables, owner, argument)
     if not is_blocked:
         set_waiters(tables, resource, delete_root(tables, waiter))
         if kind == BOOK_ROUTE:
@@ -253,7 +253,7 @@ def _book_route(tables: Tables, index: int) -> None:
 
 
 @jit
-def _has_room_to_start(tables: Tables, index: int, position: int) -> bool:
+def _has_start_capacity(tables: Tables, index: int, position: int) -> bool:
     hop = tables.hops[index, position]
     processor = tables.processors[hop.processor]
     limit = _get_claim_limit(tables, processor, hop.has_swap_claim == 0)
@@ -265,7 +265,7 @@ def _start_route(tables: Tables, index: int) -> None:
     """Schedule the orders of a booking, or have it wait for the slots that it has claimed beyond a processor's."""
     attempt, counters = tables.attempts[index], tables.counters[0]
     for position in range(attempt.hop_count + 1):
-        if not _has_room_to_start(tables, index, position):
+        if not _has_start_capacity(tables, index, position):
             resource = ~tables.hops[index, position].processor
             add_waiter(tables, resource, attempt.deadline_ns - NEVER_NS, START_ROUTE, index, position)
             return

@@ -123,8 +123,8 @@ def _order_third_pair(tables: Tables, index: int, position: int) -> None:
     if get_input(tables, index, position, _FIRST_OUTPUT).use != _WAITING or _is_growing(tables, index, position):
         return
     for stop in range(max(position, 1), min(position + 2, tables.attempts[index].hop_count)):
-        has_room = tables.processors[tables.hops[index, stop].processor].claim_limit >= 2 * MAX_ROUND_COUNT
-        if not has_room and _is_growing(tables, index, stop - (stop == position)):
+        has_capacity = tables.processors[tables.hops[index, stop].processor].claim_limit >= 2 * MAX_ROUND_COUNT
+        if not has_capacity and _is_growing(tables, index, stop - (stop == position)):
             return
     order_pair(tables, index, position)
 

@@ -50,9 +50,9 @@ class BatchSubmitter:
 
     async def _accept_batch(self, attempt: SubmissionAttempt) -> BatchMembers:
         submitter, user, layout = self._submitter, attempt.request.identity.user, self._backend.layout
-        # A batch must fit the user's quota of active programs, and should leave room in the queue for other users.
-        room = layout.settings.max_running_programs + layout.settings.max_queued_programs // 2
-        max_count = max(1, min(user.max_active_programs or MAX_PROGRAMS, MAX_PROGRAMS, room))
+        # A batch must fit the user's quota of active programs, and should leave capacity in the queue for other users.
+        capacity = layout.settings.max_running_programs + layout.settings.max_queued_programs // 2
+        max_count = max(1, min(user.max_active_programs or MAX_PROGRAMS, MAX_PROGRAMS, capacity))
         compiled = await submitter.compile_batch(attempt.request, max_count)
         attempts = _list_attempts(attempt, len(compiled))
         for shard in {layout.get_shard(item.program_id) for item in attempts}:

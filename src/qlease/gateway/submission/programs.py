@@ -294,7 +294,7 @@ class Submitter:
         lapse_s = ADMISSION_LAPSE_S * max(self._backend.layout.testbed.time_scale, 1.0)
         placements = admission.placements
         if self._read_clock() - admission.requested_at > lapse_s:
-            # If this gateway was paused or cut off, the catalog has given the room to another program.
+            # If this gateway was paused or cut off, the catalog has given the capacity to another program.
             placements = (await self._request_admission(admission.request)).placements if is_first else {}
         placement = placements.get(attempt.program_id)
         try:

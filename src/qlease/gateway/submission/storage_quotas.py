@@ -24,7 +24,7 @@ Usages = dict[str, StorageUsage]
 
 
 class StorageQuotas:
-    """From one sample of all users, each gateway grants its share of a user's room. Beyond that it asks the shards."""
+    """From one sample of all users, a gateway grants its share of a free quota. Beyond that it asks the shards."""
 
     def __init__(self, backend: Backend) -> None:
         self._backend = backend

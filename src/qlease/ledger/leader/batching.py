@@ -64,8 +64,8 @@ class ReportBatcher:
 
     @property
     def due_ns(self) -> int | None:
-        """The time at which the held reports are to be proposed, if the log has room for them."""
-        if not (self.queue and self._has_room()):
+        """The time at which the held reports are to be proposed, if the log has capacity for them."""
+        if not (self.queue and self._has_capacity()):
             return None
         if self.has_backlog or self.queue.byte_count >= self._get_max_batch_bytes() or self._is_finishing():
             return self.proposed_ns
@@ -75,7 +75,7 @@ class ReportBatcher:
 
     @property
     def backlog_ns(self) -> int:
-        """The measured time to apply the reports for which the last batch had no room, or 0 before a measurement."""
+        """The measured time to apply the reports that did not fit the last batch, or 0 before a measurement."""
         is_measured = self.has_backlog and self.applied_bytes
         return round(self.queue.byte_count / self._max_unapplied_bytes * MAX_UNAPPLIED_NS) if is_measured else 0
 
@@ -103,16 +103,16 @@ class ReportBatcher:
         self._confirmations.clear()
 
     def propose_reports(self) -> None:
-        """Propose as many reports as the log has room for, in entries of up to half of that room.
+        """Propose as many reports as the log has capacity for, in entries of up to half of that capacity.
 
-        Each entry takes a step of the event loop. The small room of a term's first reports is not divided, because all
+        Each entry takes a step of the event loop. The low limit of a term's first reports is not divided, because all
         later reports wait for the speed that those measure.
         """
         self.propose_confirmations()
         max_bytes = self._get_max_batch_bytes()
         entry_bytes = min(max_bytes, self._max_unapplied_bytes / 2 + 1) if self.applied_bytes else max_bytes
         start_bytes, cost_per_byte = self._proposed_bytes, self._replica.limits.message_bytes / entry_bytes
-        while self.queue and self._has_room():
+        while self.queue and self._has_capacity():
             payload, byte_count = self.queue.pop_report()
             self._proposed_bytes += byte_count
             self._replica.propose(payload, cost=int(cost_per_byte * byte_count))
@@ -147,7 +147,7 @@ class ReportBatcher:
     def _get_max_batch_bytes(self) -> float:
         return MAX_BATCH_BYTES * (LATE_BATCH_SHARE if self._replica.load_grace_ns else 1)
 
-    def _has_room(self) -> bool:
+    def _has_capacity(self) -> bool:
         return self._proposed_bytes - self.applied_bytes <= min(
             self._max_unapplied_bytes, MAX_UNAPPLIED_BATCH_COUNT * MAX_BATCH_BYTES
         )

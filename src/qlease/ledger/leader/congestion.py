@@ -1,6 +1,6 @@
 """Congestion control between a shard's leader and its workers. See journal/slow-leaders.md.
 
-A *backlog* lasts while the leader holds reports that the log has no room for. If one persists, the leader withdraws its
+A *backlog* lasts while the leader holds reports that do not fit the log. If one persists, the leader withdraws its
 grants until it has caught up, which also measures its service rate. It then grants a window that is sized from that
 rate and grows until the next backlog. Workers may be granted less than is committed, so the window is not replicated.
 

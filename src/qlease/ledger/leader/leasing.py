@@ -16,7 +16,7 @@ from qlease.ledger.finality import CATCH_UP_NS, compute_timeouts
 from qlease.ledger.leader.batching import ReportBatcher
 from qlease.ledger.leader.congestion import CongestionWindow
 from qlease.ledger.leader.herald_recovery import HeraldRecovery
-from qlease.ledger.leader.plan_pieces import has_room, select_pieces
+from qlease.ledger.leader.plan_pieces import has_capacity, select_pieces
 from qlease.ledger.leader.run_plans import PlanBuilder, build_lease
 from qlease.ledger.leader.stalls import StallGuard
 from qlease.ledger.state.clock_offset import NetworkLag, limit_report_times
@@ -366,7 +366,7 @@ class LeaseService:
                         continue
                     plan_cost += MIN_PLAN_COST + len(program.compiled.demand.edges)
                     plans.append(self._plans.build_plan(program, run, worker))
-                    if run > supplied_run and not program.record.epoch and has_room(pieces):
+                    if run > supplied_run and not program.record.epoch and has_capacity(pieces):
                         pieces += select_pieces(program.packed, plans[-1].section_sizes)
                         contact.supplied_run = max(contact.supplied_run, run)
                     contact.plans_sent_ns[run] = now_ns

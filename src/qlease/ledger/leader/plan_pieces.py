@@ -22,6 +22,6 @@ def select_pieces(program: PackedBlob, sections: Iterable[int], first_index: int
     return batches
 
 
-def has_room(batches: Iterable[SectionPieces]) -> bool:
+def has_capacity(batches: Iterable[SectionPieces]) -> bool:
     """Return whether a grant with `batches` may take another program's."""
     return sum(compute_piece_cost(piece) for batch in batches for piece in batch.pieces) < MAX_PIECES_COST

@@ -5,7 +5,7 @@ is placed and all of those workers are present. It ends when its last operation 
 the next run from the committed results. A rollback follows a reported fault, a worker's new incarnation, a new
 placement, or a timeout that the periodic sweep finds. The sweep also extends the leases of the other runs.
 
-Every run costs the leader time, so a congested one limits their number. A program that finds no room is *deferred*,
+Every run costs the leader time, so a congested one limits their number. A program that finds no capacity is *deferred*,
 and a later sweep starts it.
 """
 
@@ -182,9 +182,9 @@ class RunController:
         return self._testbed.scale(duration_ns) // 1000
 
     def _start_run(self, program: Program) -> None:
-        """Lease a placed program if all of its workers are present and the shard has room for it."""
+        """Lease a placed program if all of its workers are present and the shard has capacity for it."""
         if self.is_deferred(program):
-            if not self._has_room(program, self._count_user_runs()):
+            if not self._has_capacity(program, self._count_user_runs()):
                 return
             run = self.next_run
             self._record.run_count += 1
@@ -195,7 +195,7 @@ class RunController:
         if program.is_executing:
             self._changed_workers.update(program.workers)
 
-    def _has_room(self, program: Program, user_run_counts: Counter[str]) -> bool:
+    def _has_capacity(self, program: Program, user_run_counts: Counter[str]) -> bool:
         """For a user without a run, each other user counts once, so that nobody's long programs exclude the others."""
         run_count = len(self._live_runs) if program.record.user in user_run_counts else len(user_run_counts)
         limit, is_small = self._record.run_limit, program.progress.total_count <= MAX_EXEMPT_OPERATION_COUNT
@@ -212,7 +212,9 @@ class RunController:
         ]
         for _ in programs[:MAX_STARTS_PER_SWEEP]:
             user_run_counts = self._count_user_runs()
-            programs = [item for item in programs if item.record.run is None and self._has_room(item, user_run_counts)]
+            programs = [
+                item for item in programs if item.record.run is None and self._has_capacity(item, user_run_counts)
+            ]
             if not programs:
                 return
             run_counts = [user_run_counts[program.record.user] for program in programs]

@@ -1,4 +1,4 @@
-"""Refuses the first start after an upgrade if the disk has no room to convert the record databases."""
+"""Refuses the first start after an upgrade if the disk has no space to convert the record databases."""
 
 import math
 import shutil

@@ -90,13 +90,13 @@ def summarize_log(log: LogReader, verdict: Verdict, indices: Collection[int]) ->
     return LogSummary(verdict.state, log.commit_index, plain_positions, verdict.history_id)
 
 
-def judge_log(name: str, log: LogReader, peers: Mapping[str, LogSummary | None], has_owner: bool = False) -> Verdict:
+def assess_log(name: str, log: LogReader, peers: Mapping[str, LogSummary | None], has_owner: bool = False) -> Verdict:
     """Compare the log of replica `name` with the summary of each peer, which is None if the peer does not answer.
 
     `has_owner` says that release 0.6.0 has recorded its group. Only a conflict then shows another history.
     """
     if not log.commit_index:
-        return Verdict("verified") if has_owner else _judge_unusable_log(name, peers)
+        return Verdict("verified") if has_owner else _assess_unusable_log(name, peers)
     related: dict[str, LogSummary] = {}
     unrelated: dict[str, LogSummary] = {}
     for peer, summary in peers.items():
@@ -120,7 +120,7 @@ def judge_log(name: str, log: LogReader, peers: Mapping[str, LogSummary | None],
     return _wait_for_silent_peers(peers)
 
 
-def _judge_unusable_log(name: str, peers: Mapping[str, LogSummary | None]) -> Verdict:
+def _assess_unusable_log(name: str, peers: Mapping[str, LogSummary | None]) -> Verdict:
     """Without a commit to compare, the data can stay only in a group that still has the history of earlier releases."""
     history_ids = {item.history_id for item in peers.values() if item and item.state == "verified"} - {NO_HISTORY}
     if history_ids - {LEGACY_HISTORY}:
@@ -146,7 +146,7 @@ def _describe_unrelated_logs(commit_indices: Mapping[str, int], silent_names: Co
     )
 
 
-def judge_stopped_group(
+def assess_stopped_group(
     logs: Mapping[str, LogReader], history_ids: Mapping[str, int], owned_names: Collection[str]
 ) -> dict[str, Verdict]:
     """Return the verdict on each of a group's `logs`. The replicas in `history_ids` need none."""
@@ -157,7 +157,7 @@ def judge_stopped_group(
         if verdicts[name].state != "verified":
             indices = list_end_indices(logs[name])
             peers = {peer: summarize_log(logs[peer], verdicts[peer], indices) for peer in logs if peer != name}
-            verdicts[name] = judge_log(name, logs[name], peers, name in owned_names)
+            verdicts[name] = assess_log(name, logs[name], peers, name in owned_names)
     return verdicts
 
 

@@ -15,7 +15,7 @@ from qlease.migrations.cluster.log_comparison import (
     LogReader,
     LogSummary,
     Verdict,
-    judge_log,
+    assess_log,
     list_end_indices,
     summarize_log,
 )
@@ -68,7 +68,7 @@ class LogVerifier:
         while not self._checker.has_identity(self._name):
             summaries = await asyncio.gather(*map(query_peer, self._peers))
             peers = dict(zip(self._peers, summaries, strict=True))
-            self._verdict = judge_log(self._name, self._log, peers, self._checker.has_owner(self._name))
+            self._verdict = assess_log(self._name, self._log, peers, self._checker.has_owner(self._name))
             if self._verdict.state in ("verified", "obsolete"):
                 if self._verdict.state == "verified":
                     await self._compare_rows(client)

@@ -77,7 +77,7 @@ class PeerProgress:
             if self.detached_sender is not None:
                 self.detached_sender.handle_reply(reply)
 
-    def hasten_heartbeat(self) -> None:
+    def advance_heartbeat_deadline(self) -> None:
         """Find a lost append or reply sooner, because a commit waits for this peer."""
         self._heartbeat_ns = min(self._heartbeat_ns, self._append_ns + self._member.resend_interval_ns)
 

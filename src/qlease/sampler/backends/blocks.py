@@ -53,7 +53,7 @@ def choose_block_width(qubit_count: int, gate_count: int) -> int:
 
 
 def assign_blocks(operations: Operations, width: int) -> tuple[Integers, list[int]]:
-    """Put each row into the earliest block that has room and follows its predecessors.
+    """Put each row into the earliest block that has capacity and follows its predecessors.
 
     Return each row's block and each block's qubit mask. A conditional row, a measurement or a reset has its own block,
     and no row moves across it.

@@ -1,7 +1,7 @@
 """Which programs a sampler node may claim, given those that it holds.
 
 Every limit is per class, and each has a smaller limit per user. So whatever one user submits, the node still claims
-another's program at once, and long programs never fill the room for short ones. Beyond the limits, it claims
+another's program at once, and long programs never fill the capacity for short ones. Beyond the limits, it claims
 an urgent program that would be among its earliest, so no program waits in a shard for one with a later deadline.
 """
 

@@ -24,7 +24,7 @@ from qlease.scheduler.reservations.shares import Account
 
 # The share of the queue that a user may hold per unit of weight is (QUEUE_SHARE_FACTOR x its free share) to the power
 # of QUEUE_SHARE_EXPONENT. One user alone fills about 7/8 of it, and a user with none waiting is refused only when it is
-# full. With an exponent of 1, two floods in a row would leave no room for others.
+# full. With an exponent of 1, two floods in a row would leave no capacity for others.
 QUEUE_SHARE_FACTOR = 8
 QUEUE_SHARE_EXPONENT = 3
 
@@ -48,7 +48,7 @@ class Admission:
         self.conditions.check_disk(self._settings)
         self._check_quota(user)
         capacity, shares = self._dispatcher.capacity, self._dispatcher.shares
-        is_interactive = may_be_short and self._dispatcher.has_interactive_room(user)
+        is_interactive = may_be_short and self._dispatcher.has_interactive_capacity(user)
         if capacity.check_running_count(ignores_soft_limits=is_interactive) is None:
             return
         account = shares.get_account(user, may_be_short)
@@ -211,8 +211,8 @@ class Admission:
         if limit := capacity.compute_share(self._settings.max_queued_programs):
             limit += capacity.max_running_count - capacity.running_limit
         user, count = account.user, self._table.waiting_count
-        has_room = len(account.waiting) + new_count <= self._dispatcher.max_interactive_count
-        if is_interactive and has_room and count + new_count <= 2 * limit:
+        has_capacity = len(account.waiting) + new_count <= self._dispatcher.max_interactive_count
+        if is_interactive and has_capacity and count + new_count <= 2 * limit:
             return
         own_count = self._table.active_counts[user] - self._table.running_counts[user]
         share = (QUEUE_SHARE_FACTOR * (limit - count - new_count + 1) / max(limit, 1)) ** QUEUE_SHARE_EXPONENT

@@ -33,12 +33,12 @@ _FIDELITY_MARGIN: Final = 1e-11
 class _Line(NamedTuple):
     """What an attempt depends on, so that similar routes share a sample. `window_ns` is the narrowest, rounded down.
 
-    A processor `has_room` if both of its links can hold two inputs.
+    A processor `has_capacity` if both of its links can hold two inputs.
     """
 
     links: tuple[LinkSpec, ...]
     measurements_ns: tuple[int, ...]
-    has_room: tuple[bool, ...]
+    has_capacity: tuple[bool, ...]
     window_ns: int
 
 
@@ -158,7 +158,7 @@ def _add_turns(line: _Line, outputs: _Outputs, coherence_ns: int) -> None:
     """Delay the later of two hops that make their second inputs at once, if their common processor lacks the slots."""
     # A delayed hop may then overlap its other neighbor, so the second pass goes back.
     for position in (*range(1, len(line.links)), *range(len(line.links) - 2, 0, -1)):
-        if not line.has_room[position]:
+        if not line.has_capacity[position]:
             hops = slice(position - 1, position + 1)
             ends_ns = outputs.durations_ns[hops]
             starts_ns = ends_ns - outputs.second_inputs_ns[hops]

@@ -44,7 +44,7 @@ class RouteProfile(NamedTuple):
 
     The operation takes `work_s` of each link, and then of all slots of each processor. Where it holds a booking for
     long, that is its share of the bookings. A backlog of such operations takes `backlog_factors` times as long, because
-    each needs credits, and room on the whole route at once. Each link purifies for `round_count` rounds.
+    each needs credits, and capacity on the whole route at once. Each link purifies for `round_count` rounds.
     """
 
     links: tuple[int, ...]
@@ -206,7 +206,7 @@ class RouteModel:
         generation = attempt.generation
         swap_probability = math.prod(testbed.processors[index].swap_success_probability for index in route[1:-1])
         success_probability = generation.probability * swap_probability
-        # An unusable route's cost must not swamp the sums of the load.
+        # An unusable route's cost must not dominate the sums of the load.
         attempt_count = 1 / max(success_probability, MIN_SUCCESS_PROBABILITY / 10)
         link_work_ns, processor_work_ns = self._list_work_ns(route[:: step or 1], attempt)
         for work_ns in (link_work_ns, processor_work_ns):

@@ -26,7 +26,7 @@ _MAX_COMMIT_DELAY_NS = 300 * MILLISECOND
 _MIN_SHARE_UNDER_DELAY = 0.4
 _MIN_COUNT_UNDER_DELAY = 8
 
-# A stall or a failover spoils fewer samples in a row than this.
+# A stall or a failover distorts fewer samples in a row than this.
 _OVERLOADED_SAMPLE_COUNT = 3
 # For this many samples after a decrease the limit is near the capacity, so one overloaded sample suffices.
 _NEAR_CAPACITY_SAMPLE_COUNT = 40

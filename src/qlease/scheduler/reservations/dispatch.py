@@ -1,6 +1,6 @@
 """The scheduling cycle, through which every program starts: sort, filter, preempt, bind.
 
-`shares` gives the order, `capacity` and the `deadline_guard` the filters, and `preemption` the programs that make room.
+`shares` gives the order, `capacity` and the `deadline_guard` the filters, and `preemption` the programs to suspend.
 A program that cannot start never holds back those behind it, except through a reservation in `backfill`.
 """
 
@@ -150,7 +150,7 @@ class Dispatcher:
             self._suspend_program(program, program.plan, now_s)
 
     def dispatch_programs(self, now_s: float) -> Steps[None]:
-        """Start every waiting program that can run, or that may preempt others, and make room for the deadlines."""
+        """Start every waiting program that can run, or that may preempt others, and free capacity for the deadlines."""
         self.advance_time(now_s)
         if is_review := now_s >= self._next_review_at_s:
             self._next_review_at_s = now_s + _REVIEW_INTERVAL_S * self._time_scale
@@ -191,9 +191,9 @@ class Dispatcher:
 
     def is_interactive(self, program: ScheduledProgram) -> bool:
         """Return whether `program` is short and one of few such that its user runs. Soft limits do not apply to it."""
-        return self.table.is_short(program) and self.has_interactive_room(program.user)
+        return self.table.is_short(program) and self.has_interactive_capacity(program.user)
 
-    def has_interactive_room(self, user: str) -> bool:
+    def has_interactive_capacity(self, user: str) -> bool:
         duration_s = self.shares.get_account(user, True).running_duration_s
         return duration_s <= (self.max_interactive_count - 1) * self.table.short_duration_s
 

@@ -150,7 +150,7 @@ class DiskDatabase:
         # The writer caches no statement, because a cached one keeps a copy of its parameters.
         writer = connect(0, None)
         with writer.detect_corruption():
-            # A migration would otherwise end with a checkpoint, for which the disk may have no room.
+            # A migration would otherwise end with a checkpoint, for which the disk may have no space.
             writer.connection.execute(f"PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGE_COUNT}")
         writer.create_schema(secrets.token_bytes(_SALT_BYTES))
         with writer.detect_corruption():

@@ -48,7 +48,7 @@ CHECKPOINT_PAGE_COUNT: Final = 8000
 _MIN_TREE_BYTES: Final = 64 << 10
 _TREE_BYTES_PER_ROW: Final = 90
 _TREE_BYTES_PER_LISTED_ROW: Final = 200
-# A rebuild would not cure these, except for the I/O errors of reads.
+# A rebuild would not fix these, except for the I/O errors of reads.
 _HOST_ERROR_CODES: Final = frozenset(
     {
         sqlite3.SQLITE_BUSY,

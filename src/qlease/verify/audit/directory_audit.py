@@ -84,7 +84,7 @@ def audit_cluster(
 ) -> AuditReport:
     """Check every stored program. `outages` adds to the recorded ones; `running_nodes` overrides the supervisor.
 
-    `has_complete_traces` declares that no worker lost power, so that no missing trace record is excused. With
+    `has_complete_traces` declares that no worker lost power, so that no missing trace record is exempted. With
     `shards`, only their programs are checked, and only their replicas are needed.
     """
     cluster = open_cluster(data_directory)

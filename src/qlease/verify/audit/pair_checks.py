@@ -102,7 +102,7 @@ def list_late_pairs(
     ]
 
 
-def count_excused_pairs(program: StoredProgram, testbed: Testbed, now: float, outages: Sequence[Outage]) -> int:
+def count_exempt_pairs(program: StoredProgram, testbed: Testbed, now: float, outages: Sequence[Outage]) -> int:
     """Return the number of pairs that are in time only because of `outages`."""
     if not outages:
         return 0
@@ -135,9 +135,9 @@ def describe_state(pair: PairRecord) -> str:
 
 def extend_deadline(start: float, limit_s: float, outages: Sequence[Outage]) -> float:
     """Return the time at which `limit_s` have passed since `start` outside of `outages`, which may overlap."""
-    deadline, excused_until = start + limit_s, start
+    deadline, exempt_until = start + limit_s, start
     for outage in sorted(outages):
-        if outage.start <= deadline and outage.end > excused_until:
-            deadline += outage.end - max(outage.start, excused_until)
-            excused_until = outage.end
+        if outage.start <= deadline and outage.end > exempt_until:
+            deadline += outage.end - max(outage.start, exempt_until)
+            exempt_until = outage.end
     return deadline

@@ -38,8 +38,8 @@ def audit_program(evidence: ProgramEvidence, context: ShardContext) -> AuditRepo
         report.add_count("operations", len(program.results))
         report.add_count("pairs", len(program.pairs))
         report.add_count("rollbacks", program.status.rollback_count)
-        if excused_count := pair_checks.count_excused_pairs(program, context.testbed, context.now, context.outages):
-            report.add_count("pairs_late_in_outages", excused_count)
+        if exempt_count := pair_checks.count_exempt_pairs(program, context.testbed, context.now, context.outages):
+            report.add_count("pairs_late_in_outages", exempt_count)
         checks += [
             check_lines(program, context.testbed),
             result_checks.check_fidelities(program, context.testbed),

@@ -21,7 +21,7 @@ from qlease.verify.audit.purification_checks import list_hop_pairs
 class TraceChecker:
     """Once checked, `unreported_count` totals the unlisted heralds that are not due.
 
-    `untraced_pair_ids` lack excused records.
+    `untraced_pair_ids` lack exempted records.
     `timed_count` totals the results whose start was checked against their qubits and the bits that they need.
     """
 
@@ -100,7 +100,7 @@ class TraceChecker:
             return use.time_ns - herald.time_ns
         return self._clock_bounds.compute_min_elapsed_ns(herald, use)
 
-    def _excuse_lost_record(self, pair_id: str, processor: int | None = None) -> bool:
+    def _exempt_lost_record(self, pair_id: str, processor: int | None = None) -> bool:
         """Return whether a trace gap covers the pair's use at `processor`, or its herald if that is None."""
         pair, lifetime_s = self._pairs.get(pair_id), self._testbed.lifetime_ns / SECOND
         if pair is None:
@@ -123,9 +123,9 @@ class TraceChecker:
                 yield period
 
     def _is_herald_lost(self, pair_id: str, processor: int, use: DeviceEvent) -> bool:
-        """Like `_excuse_lost_record`. For a pair that the ledger never saw, any link of `processor` may be its link."""
+        """Like `_exempt_lost_record`. For a pair that the ledger never saw, any link of `processor` may be its link."""
         if pair_id in self._pairs:
-            return self._excuse_lost_record(pair_id)
+            return self._exempt_lost_record(pair_id)
         return any(
             gap.start <= use.record.time_ns / SECOND <= gap.end and any(processor in link for link in gap.links)
             for gap in self._list_gaps(pair_id)
@@ -164,7 +164,7 @@ class TraceChecker:
                 pair_id not in self._heralds
                 and pair_id not in self._offered_ids
                 and pair_id not in predicted_ids
-                and not self._excuse_lost_record(pair_id)
+                and not self._exempt_lost_record(pair_id)
             ):
                 yield Violation("P5", f"pair {pair_id}", "the ledger lists it, but no link heralded it")
 
@@ -213,8 +213,8 @@ class TraceChecker:
         missing: list[tuple[str, int | None]] = [(key, None) for key in pair_ids if key not in self._heralds]
         missing += [half for half in halves if half not in self._measurements]
         missing += [half for half in ends if half not in self._corrections]
-        if unexcused := [key for key in missing if not self._excuse_lost_record(*key)]:
-            message = f"it has a result, but the devices never used {unexcused[0]}"
+        if unexplained := [key for key in missing if not self._exempt_lost_record(*key)]:
+            message = f"it has a result, but the devices never used {unexplained[0]}"
             yield Violation("P1", self._name_result(result), message)
         if missing:
             return

@@ -47,7 +47,7 @@ def list_untraced_periods(
     Its `trace` setting was off, or its disk accepted no new file.
     """
     # A process computes heralds ahead, so its last ones are dated after its successor's start.
-    # Only a network with tens of milliseconds of latency makes that longer, and the audit does not excuse it.
+    # Only a network with tens of milliseconds of latency makes that longer, and the audit does not exempt it.
     lookahead_s = compute_max_report_wait_ns(testbed, layout.settings) / SECOND
     for worker in range(layout.worker_count):
         start = exited_at = -math.inf
