@@ -72,6 +72,19 @@ def pause_worker_before_corrections(cluster, name, duration_ms):
     simulator.pause_node(name, duration_ms * MILLISECOND)
 
 
+def pause_relays_before_corrections(cluster, duration_ms):
+    """Pause the relays while bits are on their way to them, so that those are late at any phase of the controller."""
+    simulator = cluster.simulator
+
+    def count_sent_batches():
+        return sum(simulator.get_node(name)._relay._sequence for name in cluster.layout.list_workers())
+
+    batch_count = count_sent_batches()
+    simulator.wait_until(lambda: count_sent_batches() > batch_count, 100 * MILLISECOND, MILLISECOND // 20)
+    for name in cluster.layout.list_relays():
+        simulator.pause_node(name, duration_ms * MILLISECOND)
+
+
 def list_heralds(cluster):
     """Return the record and the simulator time of every herald in the traces."""
     records = ((decode_trace(item.encoded), item.time_ns) for item in cluster.traces)

@@ -10,6 +10,7 @@ from tests.verify import defects
 from tests.verify.harness import (
     WAITING_SETTINGS,
     create_cluster,
+    pause_relays_before_corrections,
     pause_worker_before_corrections,
     submit_mirror_program,
     wait_for_results,
@@ -67,8 +68,7 @@ def test_late_use_stays_visible_when_a_processor_understates_the_age(
     wait_for_results(cluster, job, 5 * SECOND)
     for _ in range(5):
         if paused == "relay":
-            for name in cluster.layout.list_relays():
-                cluster.simulator.pause_node(name, pause_ms * MILLISECOND)
+            pause_relays_before_corrections(cluster, pause_ms)
         else:
             pause_worker_before_corrections(cluster, paused, pause_ms)
         cluster.simulator.run_for(150 * MILLISECOND)

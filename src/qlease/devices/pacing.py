@@ -46,7 +46,7 @@ class Pacing:
         self._min_lookahead_ns = compute_min_lookahead_ns(testbed, settings)
         max_lookahead_ns = compute_max_lookahead_ns(testbed, settings)
         self._max_wait_ns = min(compute_max_report_wait_ns(testbed, settings), max_lookahead_ns)
-        self._max_lead_ns = max_lookahead_ns - MIN_BUFFER_NS
+        self.max_lead_ns = max_lookahead_ns - MIN_BUFFER_NS
         self.stall_ns = self._earlier_stall_ns = 0
         self._load = self.row_cost_ns = 0.0
         self.update_durations(0, 0, 1)
@@ -65,7 +65,7 @@ class Pacing:
         lead_ns = (
             path_ns + _HOLD_COUNT * self.min_tick_ns - self._hidden_hold_ns + min(self.stall_ns, MAX_LEAD_STALL_NS)
         )
-        self.lead_ns = min(lead_ns, self._max_lead_ns)
+        self.lead_ns = min(lead_ns, self.max_lead_ns)
         self.report_wait_ns = max(self._max_wait_ns - path_ns, 0)
         loaded_ns = round(min(self._load, 1) * (LOADED_LOOKAHEAD_NS + self._earlier_stall_ns))
         needed_ns = max(self._min_lookahead_ns, loaded_ns, 2 * (self.lead_ns + self._hidden_hold_ns) + self.stall_ns)
@@ -79,6 +79,6 @@ class Pacing:
 
     def precede_regions(self, lead_ns: int) -> None:
         """After `update_durations` on the backbone: announce each period `lead_ns` ahead, before a region needs it."""
-        self.lead_ns = self.pause_lead_ns = min(max(self.pause_lead_ns, lead_ns), self._max_lead_ns)
+        self.lead_ns = self.pause_lead_ns = min(max(self.pause_lead_ns, lead_ns), self.max_lead_ns)
         self.lookahead_ns = max(self.lookahead_ns, self.lead_ns + MIN_BUFFER_NS)
         self.tick_ns = MIN_BUFFER_NS // TICKS_PER_BACKBONE_BUFFER

@@ -49,9 +49,11 @@ def derive_worker_timings(layout: Layout, measurements: Mapping[str, HostMeasure
         if get_role(name) == "worker" and (round_trips := list(filter(None, measurement.round_trips.values()))):
             round_trip = choose_relay(round_trips, key=lambda latency: latency.p99_ms)
             pacing, round_trip_ns = Pacing(testbed, settings), round(round_trip.p50_ms * MILLISECOND)
-            pacing.update_durations(compute_path_ns(round_trip_ns, round_trip_ns), 0, 1)
+            pacing.update_durations(path_ns := compute_path_ns(round_trip_ns, round_trip_ns), 0, 1)
+            # Admission refuses programs unless the longest lead also covers the rest of the path.
+            budget_ns = min(testbed.lifetime_ns + pacing.lead_ns, pacing.max_lead_ns - (path_ns - 2 * round_trip_ns))
             latency_ms = round_trip.p50_ms + round_trip.p99_ms + 2 * measurement.timer_error.p99_ms
-            timings[name] = WorkerTiming(latency_ms, (testbed.lifetime_ns + pacing.lead_ns) / MILLISECOND)
+            timings[name] = WorkerTiming(latency_ms, max(budget_ns, 0) / MILLISECOND)
     return timings
 
 

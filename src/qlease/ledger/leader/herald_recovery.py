@@ -1,7 +1,6 @@
 """Fetches from the relays the heralds that a controller is late to report, so that they are listed in time for P5."""
 
 from collections import defaultdict
-from collections.abc import Callable
 from typing import Final
 
 import numpy as np
@@ -23,6 +22,7 @@ from qlease.protocol.layout import Layout
 from qlease.protocol.node import Environment, Kind, encode_payload
 from qlease.protocol.relay_choice import list_candidates
 from qlease.protocol.reports import LeaderTerm
+from qlease.raft.replica import Replica
 
 QUERY_INTERVAL_NS: Final = 50 * MILLISECOND
 # A herald is fetched this long before the sweep that revokes its run, which allows for several queries and a batch.
@@ -39,13 +39,13 @@ class HeraldRecovery:
         environment: Environment,
         state: LedgerState,
         store: HeraldStore,
-        propose: Callable[[bytes], None],
+        replica: Replica,
         term: LeaderTerm,
     ) -> None:
         self._environment = environment
         self._state = state
         self._store = store
-        self._propose = propose
+        self._replica = replica
         self._term = term
         self._query_due_us = self._sweep_us = 0
         # During a change of the cluster map, the copies may be where either layout sends them.
@@ -116,10 +116,12 @@ class HeraldRecovery:
                 np.frombuffer(bytearray().join(tables), REPORT_ROW),
                 np.array(metadata).T,
             )
-            rows["time_us"] += offsets_us.repeat(counts)
+            # Only past heralds are overdue. Log time can stand still in an outage, but a controller's estimate cannot.
+            limit_us = self._replica.read_log_time() // 1000 - 1
+            rows["time_us"] = np.minimum(rows["time_us"] + offsets_us.repeat(counts), limit_us)
             rows["age_us"] = lags_us.repeat(counts)
             command.rows = rows.tobytes()
-            self._propose(encode_command(command))
+            self._replica.propose(encode_command(command))
 
     def _find_late_controllers(self, now_us: int, before_us: int) -> set[int]:
         """Return those that may have old unreported heralds.

@@ -103,7 +103,7 @@ class LeaseService:
         self._started_ns = self._caught_up_ns = self._ticked_ns
         self._first_run = state.next_run
         self._term = LeaderTerm(replica.applied_index, replica.read_log_time())
-        self.recovery = HeraldRecovery(environment, state, heralds, replica.propose, self._term)
+        self.recovery = HeraldRecovery(environment, state, heralds, replica, self._term)
         state.changed_workers.update(worker for program in state.programs.values() for worker in program.workers)
 
     def _load_layout(self) -> None:

@@ -1,5 +1,6 @@
 """What the audit reads, and what it reports."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
@@ -163,12 +164,16 @@ class Outage(NamedTuple):
 
 
 class TraceGap(NamedTuple):
-    """A period, in Unix seconds of log time, for which the records of one worker's devices may be lost."""
+    """A period, in Unix seconds of log time, for which the records of one worker's devices may be lost.
+
+    It concerns only programs that were submitted up to `last_submitted_at`.
+    """
 
     start: float
     end: float
     processors: frozenset[int]
     links: frozenset[tuple[int, int]]
+    last_submitted_at: float = math.inf
 
 
 class ShardContext(NamedTuple):

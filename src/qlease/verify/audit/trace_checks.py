@@ -119,7 +119,8 @@ class TraceChecker:
         yield from self._context.trace_gaps
         devices = self._traced_devices[get_epoch(pair_id)]
         for period in self._context.untraced_periods:
-            if devices.isdisjoint(period.processors) and devices.isdisjoint(period.links):
+            is_untraced = devices.isdisjoint(period.processors) and devices.isdisjoint(period.links)
+            if is_untraced and self._program.status.submitted_at <= period.last_submitted_at:
                 yield period
 
     def _is_herald_lost(self, pair_id: str, processor: int, use: DeviceEvent) -> bool:

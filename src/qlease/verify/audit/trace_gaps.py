@@ -52,7 +52,8 @@ def list_untraced_periods(
     for worker in range(layout.worker_count):
         start = exited_at = -math.inf
         for extent in (extent for extent in extents if extent.worker == worker):
-            yield _build_gap(start, extent.created_at + lookahead_s, worker, layout, testbed)
+            gap = _build_gap(start, extent.created_at + lookahead_s, worker, layout, testbed)
+            yield gap._replace(last_submitted_at=extent.created_at)
             last_at = extent.times_ns[shard][1] / SECOND if shard in extent.times_ns else extent.created_at
             start = exited_at if math.isfinite(exited_at := extent.exited_at) else last_at
         if exited_at < math.inf or not layout.settings.trace:
