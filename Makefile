@@ -2,6 +2,8 @@
 PYTHON ?= $(shell /usr/bin/python3 -c "import ensurepip, tomllib" 2>/dev/null && echo /usr/bin/python3 || echo python3)
 BIN := .venv/bin
 PIP_INSTALL := $(BIN)/pip install --quiet --no-compile --constraint requirements.lock --editable
+# pip compiles no bytecode, so the first import must cache it. Otherwise imports take three times as long in every process.
+unexport PYTHONDONTWRITEBYTECODE
 
 .PHONY: run test test-lowest lint docs install lock
 
