@@ -125,3 +125,12 @@ def test_parameters_that_differ_only_in_case_keep_their_columns(tmp_path):
     circuit.u(Parameter("a"), Parameter("A"), Parameter("phi"), 0)
     (tmp_path / "points").write_text("A;a;Phi\n1;2;3,142\n")
     assert build_batch_submission(circuit, tmp_path / "points").bindings == {"A": (1,), "a": (2,), "phi": (3.142,)}
+
+
+@pytest.mark.parametrize(
+    ("text", "message"), [('// angles\n{"a": [1], "b": [2]}', "JSON is malformed"), ("[[1, 2]]", "Expected `object`")]
+)
+def test_invalid_json_file_is_not_read_as_a_table(tmp_path, text, message):
+    (tmp_path / "points.json").write_text(text)
+    with pytest.raises(qlease.InvalidInputError, match=message):
+        build_batch_submission(SOURCE, tmp_path / "points.json")

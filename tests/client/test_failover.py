@@ -79,6 +79,13 @@ def test_urls_are_split_and_validated():
             parse_urls(url)
 
 
+@pytest.mark.parametrize("suffix", ["#token=secret", "?token=secret"])
+def test_url_with_a_token_is_refused_without_repeating_it(suffix):
+    with pytest.raises(qlease.InvalidInputError, match=r"use 'http://127.0.0.1:1/', and set QLEASE_TOKEN") as caught:
+        parse_urls(f"http://127.0.0.1:1/{suffix}")
+    assert "secret" not in str(caught.value)
+
+
 @pytest.mark.parametrize(
     ("response", "error_type"),
     [

@@ -86,6 +86,11 @@ def test_misspelled_option_names_the_nearest_valid_one():
         build_submission(SOURCE, processors=2)
 
 
+def test_key_that_resembles_no_valid_one_lists_them():
+    with pytest.raises(qlease.InvalidInputError, match=r"unknown key 'link_rate'; valid keys: t1_ms, t2_ms, "):
+        build_submission(SOURCE, noise={"link_rate": 5})
+
+
 def test_client_and_command_import_no_heavy_library():
     script = (
         "import sys, qlease, qlease.cli.main; qlease.Client; "

@@ -55,9 +55,8 @@ def test_resized_cluster_keeps_its_keys_and_restores_into_its_shape(tmp_path, mo
         run_qlease("cluster", "set", "max_queued_programs=7", "--data-dir", tmp_path / "data")
         write_testbed(updated := replace(SLOW_TESTBED, links=SLOW_TESTBED.links[1:]), tmp_path / "testbed.toml")
         monkeypatch.setenv("QLEASE_TOKEN", cluster.admin_token)
-        assert (
-            "version 2" in run_qlease("testbed", "update", tmp_path / "testbed.toml", "--url", cluster.urls[0]).stdout
-        )
+        update = run_qlease("testbed", "update", tmp_path / "testbed.toml", "--url", cluster.urls[0])
+        assert "version 2. Changed keys: links." in update.stdout
         assert submit_keys(cluster, "abcdef") == expected
         expected += submit_keys(cluster, "ghijkl")
         wait_until(lambda: "worker-2" in cluster.get_processes())

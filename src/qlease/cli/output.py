@@ -67,7 +67,7 @@ def print_batch(status: "BatchStatus") -> None:
     rows = [
         ("Batch", status.id + (f" ({first.name})" if first.name else "")),
         ("State", status.state + (f": {status.error}" if status.error else "")),
-        ("Points", f"{status.point_count:,} in {len(programs):,} programs"),
+        ("Points", f"{status.point_count:,} in {len(programs):,} program{'s' * (len(programs) > 1)}"),
         ("Operations", f"{status.acknowledged_operation_count:,} of {status.operation_count:,} acknowledged"),
         ("Pairs", f"{sum(program.consumed_pair_count for program in programs):,} consumed"),
     ]

@@ -37,13 +37,18 @@ def update_testbed(
     url: options.UrlOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
-    """Recalibrate the devices, or add or remove links and processors, while the cluster serves. Needs an admin."""
+    """Recalibrate the devices, or add or remove links and processors, while the cluster serves. Needs an admin.
+
+    A key that FILE omits returns to the value of `reference`, so start from the output of `testbed show`.
+    """
     from qlease.model.testbed_file import load_testbed
 
     testbed = load_testbed(name)
     with options.connect(url) as client:
+        previous = client.get_testbed_version()
         stored = client.update_testbed(testbed)
     if as_json:
         output.print_json(stored)
     else:
-        print(f"New programs use testbed version {stored.version}.")
+        keys = [key for key in testbed.__struct_fields__ if getattr(testbed, key) != getattr(previous.testbed, key)]
+        print(f"New programs use testbed version {stored.version}. Changed keys: {', '.join(keys) or 'none'}.")

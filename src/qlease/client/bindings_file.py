@@ -29,7 +29,7 @@ def read_bindings_file(path: Path, input_names: Collection[str]) -> dict[str, An
         raise InvalidInputError(f"the circuit has no input or parameter, so there is nothing to bind to {path}")
     text = read_text_file(path).replace("\N{MINUS SIGN}", "-")
     try:
-        if text.lstrip().startswith("{"):
+        if path.suffix.lower() == ".json" or text.lstrip().startswith("{"):
             columns = msgspec.json.decode(text, type=dict)
             return _select_columns(list(columns), list(columns.values()), input_names)
         # Python's `csv` module ends lines with two carriage returns in a text file on Windows.

@@ -16,19 +16,21 @@ from qlease.model.errors import InvalidInputError, LimitExceededError
 Document = TypeVar("Document")
 
 MAX_TOML_BYTES: Final = 4 << 20
+# The ratio of `difflib` for "t1" and "t1_ms" is 0.57.
+_MIN_KEY_SIMILARITY: Final = 0.55
 
 
 _inspect_type: Callable[[type], inspect.Type] = functools.cache(inspect.type_info)
 
 
 def check_keys(keys: Iterable[str], valid_keys: Iterable[str], location: str) -> None:
-    """Raise `InvalidInputError` for the first unknown key, naming the nearest valid one."""
+    """Raise `InvalidInputError` for the first unknown key, naming a similar valid key, or else all of them."""
     candidates = list(valid_keys)
     for key in keys:
         if key not in candidates:
-            nearest = difflib.get_close_matches(key.lower()[:100], candidates, n=1, cutoff=0)
-            hint = f"; the nearest valid key is {nearest[0]!r}" if nearest else ""
-            raise InvalidInputError(f"{location}: unknown key {key[:100]!r}{hint}")
+            nearest = difflib.get_close_matches(key.lower()[:100], candidates, n=1, cutoff=_MIN_KEY_SIMILARITY)
+            hint = f"the nearest valid key is {nearest[0]!r}" if nearest else f"valid keys: {', '.join(candidates)}"
+            raise InvalidInputError(f"{location}: unknown key {key[:100]!r}; {hint}")
 
 
 def convert_document(value: object, document_type: type[Document], location: str, strict: bool = True) -> Document:

@@ -2,6 +2,7 @@
 
 import ipaddress
 import os
+import re
 import ssl
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -35,6 +36,9 @@ def parse_urls(url: str | Sequence[str] | None) -> list[str]:
 
 
 def _check_url(url: str) -> str:
+    # A link to the dashboard can have a token in its fragment, which no error may repeat.
+    if (prefix := re.split(r"[?#]", url, maxsplit=1)[0]) != url:
+        raise InvalidInputError(f"a gateway URL has no query or fragment: use {prefix!r}, and set {TOKEN_VARIABLE}")
     try:
         parts = urlsplit(url)
         is_valid = parts.scheme in ("http", "https") and bool(parts.hostname) and parts.port != 0
