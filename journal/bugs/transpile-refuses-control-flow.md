@@ -16,5 +16,7 @@ including the variables.
 **Attempts and limits.** Listing the jumps in the target was rejected: the transpiler orders only instructions that share a wire,
 so it moved instructions across a jump, and 7 of 365 random circuits gave wrong counts. Such a loop is refused with that reason, and runs without `transpile`.
 
-**Open.** From `optimization_level=2`, Qiskit's first stage, which a backend cannot replace, refuses a jump on more than two qubits.
-`test_default_transpile_keeps_a_jump_on_three_qubits` is an expected failure.
+From level 2, Qiskit's init stage, which a backend cannot replace, refused a jump on more than two qubits. Level 2 creates that stage after ours, from the same configuration, so our stage now
+adds the jumps to the configuration's target. A pass manager without our stage still refuses them. 60 random nested loops give the same outcome with and without `transpile`.
+
+**Open.** Level 3 creates its init stage first, so that case of `test_transpile_keeps_a_jump_on_three_qubits` is an expected failure.

@@ -1,6 +1,7 @@
 """Loops and blocks of Qiskit circuits, with custom gates and parameters."""
 
 import math
+from random import Random
 
 import numpy as np
 import pytest
@@ -314,11 +315,40 @@ def test_transpile_refuses_a_jump_that_it_could_reorder(options):
             transpile(circuit, QleaseBackend(), **options)
 
 
-@expect_error("the init stage uses the target, which has no jumps", TranspilerError, "Unable to translate.*break_loop")
-def test_default_transpile_keeps_a_jump_on_three_qubits():
+EARLY_INIT_STAGE = expect_error(
+    "the init stage's target has no jumps", TranspilerError, "Unable to translate.*break_loop"
+)
+
+
+@pytest.mark.parametrize("level", [None, 0, 1, pytest.param(3, marks=EARLY_INIT_STAGE)])
+def test_transpile_keeps_a_jump_on_three_qubits(level):
     circuit = QuantumCircuit(3, 3)
     with circuit.for_loop(range(2)):
         circuit.x(range(3))
         circuit.break_loop()
     circuit.measure(range(3), range(3))
-    assert list_outcomes(load_source(transpile(circuit, QleaseBackend()))) == ["111"]
+    assert list_outcomes(load_source(transpile(circuit, QleaseBackend(), optimization_level=level))) == ["111"]
+
+
+def add_random_loop(circuit, random, depth):
+    with circuit.for_loop(range(random.randint(1, 3))):
+        for _ in range(random.randint(3, 8)):
+            name, qubits = random.choice(["x", "x", "cx", "ccx", "swap", "jump", "loop"]), random.sample(range(4), 3)
+            if name == "jump":
+                circuit.measure(qubits[0], qubits[1])
+                with circuit.if_test((circuit.clbits[qubits[1]], 1)):
+                    random.choice([circuit.break_loop, circuit.continue_loop])()
+            elif name != "loop":
+                getattr(circuit, name)(*qubits[: {"x": 1, "ccx": 3}.get(name, 2)])
+            elif depth:
+                add_random_loop(circuit, random, depth - 1)
+
+
+def test_default_transpile_keeps_the_outcome_of_random_loops_with_jumps():
+    backend = QleaseBackend()
+    for seed in range(60):
+        circuit = QuantumCircuit(4, 4)
+        add_random_loop(circuit, Random(seed), 1)
+        circuit.measure(range(4), range(4))
+        assert list_outcomes(load_source(transpile(circuit, backend))) == list_outcomes(load_source(circuit)), seed
+    assert "break_loop" not in backend.target

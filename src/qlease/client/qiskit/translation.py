@@ -35,8 +35,8 @@ class TranslationPlugin(PassManagerStagePlugin):  # type: ignore[misc]
     def pass_manager(
         self, pass_manager_config: PassManagerConfig, optimization_level: int | None = None
     ) -> PassManager:
-        # The backend's target has no jumps, so that a stage without `_CheckJumpOrder` refuses them.
-        pass_manager_config = copy.copy(pass_manager_config)
+        # The backend's target has no jumps, so that a pass manager without `_CheckJumpOrder` refuses them.
+        # The stages that Qiskit creates after this one share the changed configuration. At level 2, init is among them.
         target = pass_manager_config.target = copy.deepcopy(pass_manager_config.target)
         for name, jump_type in _JUMP_TYPES.items():
             if target is not None and "while_loop" in target and name not in target:
