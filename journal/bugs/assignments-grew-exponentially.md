@@ -13,8 +13,11 @@ A parity is now only flattened. And a smaller tree could be so deep that the nex
 
 **Cost.** At most a million steps on diagrams for each circuit. An operation no longer waits for a bit on which its simplified condition does not depend.
 
-**Still refused.** A wider `popcount`, and a running count of more than 10 independent measured bits, including the attempts of a loop that measures directly into its flag. Its diagram is small, but not its tree.
-Shared subexpressions would need a new circuit format in the graph, the rewriter, every sampler and the audit, and were not built. Storing a value with a skipped
-measurement would make a qubit [wait and relax](added-operations-got-noise.md).
+**Running counts.** A count of more than 10 independent measured bits has a small diagram, but not a small tree. Shared subexpressions would need a new circuit format in the graph, the rewriter,
+every sampler and the audit, and were not built. Storing a value with a skipped measurement makes a qubit [wait and relax](added-operations-got-noise.md), so it starts only once a variable's bit has
+10,000 terms, at the tenth bit of a count. From then on every bit of over 16 terms is stored, as in a loop on measured bits. A count of 24, 100 and 400 bits in a `uint[10]` compiles
+in 1.2, 2.1 and 4.6 s of CPU time (one run each), with 3 to 7 stores for each bit. Storing `bit` variables too was tried, and dropped because it added a measurement after a final `popcount`.
 
-**Tests.** `tests/compiler/test_simplification.py`, with an expected failure for the count.
+**Still refused.** A wider `popcount`, and a count of 400 bits in an `int` without a width, which gains a bit in each round.
+
+**Tests.** `tests/compiler/test_simplification.py`.

@@ -4,16 +4,15 @@ from random import Random
 
 import pytest
 
+from qlease.analysis.virtual import VirtualCluster
 from qlease.compiler.frame import is_parity
 from qlease.compiler.qasm import simplification
 from qlease.compiler.qasm.predicates import build_constant_predicate, combine_truths, compare_clbits, negate_truth
 from qlease.compiler.source import parse_source
-from qlease.model.errors import LimitExceededError
 from qlease.model.results import SamplingJob
 from qlease.sampler.circuit.conditions import evaluate_condition
 from qlease.sampler.sampling import sample_counts
 from tests.compiler.reference import QASM3
-from tests.expected_failures import expect_error
 from tests.sampler.circuits import assert_probabilities
 
 BIT_COUNT = 6
@@ -117,6 +116,25 @@ def test_popcount_of_measured_bits_matches_the_number_of_ones(width):
     assert evaluate_condition(condition, masks, all_shots) == all_shots & -(2 << width // 2)
 
 
-@expect_error("a condition is a tree, which shares no partial sum", LimitExceededError, "expansion steps")
-def test_running_count_of_many_measured_bits():
-    parse_source(HEADER + "uint[8] n = 0; for int i in [1:24] { if (run_attempt(a)) n += uint[8](1); } c = n > 3;")
+@pytest.mark.parametrize("update", ["if (r[i]) n += uint[8](1);", "n += uint[8](r[i]);"])
+def test_running_count_of_many_measured_bits(update):
+    loop = f"for int i in [0:39] {{ reset a; h a; r[i] = measure a; {update} }}"
+    source = f"{QASM3}qubit a; bit[40] r; bit[8] total; uint[8] n = 0; {loop} total = n;"
+    counts = sample_counts(SamplingJob("ab", parse_source(source), 1, 200, True, 1, b"", b"", b""))
+    assert len(counts) == 200
+    assert all(int(total, 2) == bits.count("1") for total, bits in map(str.split, counts))
+
+
+def test_running_count_over_several_processors_controls_a_gate():
+    loop = "for int i in [0:19] { reset q; h q[0]; cx q[0], q[1]; cx q[0], q[2]; r[i] = measure q[i % 3];"
+    body = f"uint[8] n = 0; {loop} if (r[i]) n += uint[8](1); }} reset q; if (n > 10) x q[0]; c = measure q[0];"
+    with VirtualCluster("small") as cluster:
+        job = cluster.submit(f"{QASM3}qubit[3] q; bit[20] r; bit c; {body}", partition=[0, 1, 1], ideal=True, shots=200)
+        outcomes = list(map(str.split, job.wait().counts))
+    assert {flag for flag, _ in outcomes} == {"0", "1"}
+    assert all(int(flag) == (bits.count("1") > 10) for flag, bits in outcomes)
+
+
+def test_short_running_count_adds_no_operation():
+    circuit = parse_source(f"{HEADER}uint[8] n = 0; for int i in [1:9] {{ if (run_attempt(a)) n += uint[8](1); }}")
+    assert circuit.operation_count == 27

@@ -5,14 +5,16 @@ bits, which later conditions use and the sampler evaluates at the end. A measure
 pinned, and a further measurement into its variable goes to a new scratch bit. So does one into a bit that a guard
 still tests. The new bit gets the previous value in the shots that skip the measurement.
 
-In a loop on measured bits, such functions would grow with each iteration. A large one is therefore stored in a scratch
-bit, by a measurement that every shot skips.
+In a loop on measured bits or a running count, such functions would grow with each iteration. A large one is therefore
+stored in a scratch bit, by a measurement that every shot skips.
 """
 
 from collections.abc import Iterable, Sequence
 from typing import cast
 
 from qlease.compiler.builder import CircuitBuilder
+from qlease.compiler.frame import is_parity
+from qlease.compiler.limits import MAX_CONDITION_TERMS
 from qlease.compiler.qasm import words
 from qlease.compiler.qasm.guards import GuardStack
 from qlease.compiler.qasm.predicates import Predicate, Truth, build_constant_predicate, compare_clbits, select_truth
@@ -25,6 +27,8 @@ from qlease.sampler.circuit.conditions import evaluate_condition
 _TERM_STEPS = 4
 # In a loop on measured bits, a function with more terms is stored in a bit.
 _MAX_LOOP_TERMS = 16
+# A store delays a qubit, so other variables are stored only once one is a few additions below the limit on terms.
+_MAX_VARIABLE_TERMS = MAX_CONDITION_TERMS // 10
 
 
 class BitStore:
@@ -38,6 +42,7 @@ class BitStore:
         self.can_store = True
         self._builder = builder
         self._guards = guards
+        self._max_terms = _MAX_VARIABLE_TERMS
         self._assigned: dict[int, Truth] = {}
         self._relocated: dict[int, int] = {}
         # The pinned bits, each with its index in the order of pinning.
@@ -60,7 +65,7 @@ class BitStore:
     def pin_value(self, value: Clbits | Word) -> Value:
         """Keep the measured bits that `value` reads from being overwritten, and return it as a function of them."""
         if isinstance(value, Word):
-            return words.build_word(value.type, self.pin_truths(value.bits))
+            return words.build_word(value.type, list(map(self._bound_variable_bit, self.pin_truths(value.bits))))
         self._pin_clbits(value.indices)
         return Word(get_type(value), words.list_bits(value))
 
@@ -110,6 +115,13 @@ class BitStore:
             truth if isinstance(truth, bool) or truth.size <= _MAX_LOOP_TERMS else self._store_predicate(truth)
             for truth in simplified
         ]
+
+    def _bound_variable_bit(self, truth: Truth) -> Truth:
+        # A parity grows only linearly, and a stored one could not join the Pauli frame.
+        if isinstance(truth, bool) or truth.size <= self._max_terms or not self.can_store or is_parity(truth.condition):
+            return truth
+        self._max_terms = _MAX_LOOP_TERMS
+        return self._store_predicate(truth)
 
     def _store_predicate(self, predicate: Predicate) -> Truth:
         clbit = self._builder.add_store(predicate.condition)
