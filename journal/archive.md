@@ -38,7 +38,7 @@ bundle first. A program that runs for days holds the horizon back, which costs 4
 Rows are opaque values, compressed one by one, so a read is one range request. Names have the SHA-256, and the chain of digests goes from the replicated pointer to the manifest, each head and each row.
 
 A name by content alone is not safe to delete: a deposed leader's late request could remove what its successor has just uploaded again. Names therefore also have a random prefix and a generation, and an object is deleted only if
-no later state can refer to it. The prefix is committed before the upload, so whatever a crash leaves is found.
+no later state can refer to it. The prefix is committed before the upload, so whatever a crash leaves is found (see [interrupted moves](#interrupted-moves)).
 
 Deleting one program rewrites a pack and deletes the old one, to which every earlier backup points. That would cost a restored cluster the *other* programs of the pack.
 
@@ -50,6 +50,23 @@ Deleting one program rewrites a pack and deletes the old one, to which every ear
 
 The state machine never reads the record store, so a deletion's command says what it releases. The leader locks a program from that read until the command is applied. Without the lock, a deletion that races the move
 would leave the program's bytes in the store, and two deletions would release its quota twice.
+
+## Interrupted moves
+
+A backup, or a copy of a running cluster's disks, can hold a prefix whose upload the original commits later. Nothing in its own log says whether that happened.
+
+| Rule for an upload that the log has not committed | Flaw, each shown by `test_interrupted_moves.py` or its predecessor |
+|---|---|
+| Delete it, unless a restore has changed the history ID | A copy has the same ID, and deleted the only copy of the original's programs. After a restore the upload stayed for ever, with the bytes of programs that were deleted later |
+| Also keep it if a marker object is gone, which the original deletes after its commit | The same loss if the original stopped, or lost the store, between the two |
+| Decide with a conditional write in the store | Not built. Some S3 servers ignore the condition |
+| **Repeat it as the next generation of the same bundle** | Chosen |
+
+The row that precedes the upload lists the bundle's programs, so every cluster that has the row writes the same ones, less those that it has deleted. That is the relation that generations already had.
+The repetition first applies the deletions that it finds under the prefix, or a copy would bring back a program that the original has deleted. It replaced the marker and the history ID, and saves two requests per bundle.
+
+Two cases still leave objects. An upload is abandoned if the URL has changed, because the admin may have removed that store, and it then stays if it has a manifest. And a restored cluster does not know the bundles that were begun after its backup.
+Only an admin can know that the original is gone and that no later backup needs them, and there is no command for that.
 
 ## Reads
 

@@ -110,7 +110,7 @@ def read_program(cluster, job):
 def list_program_keys(node):
     """Return the keys of the rows of programs, and of their tombstones."""
     keys = (key for key, _, _ in node.storage.records.scan("", None, None, 1 << 30))
-    return [key for key in keys if not key.startswith(("archive-", "sweep/", "deleted/"))]
+    return [key for key in keys if not key.startswith(("archive-", "sweep/", "pending-bundle/", "deleted/"))]
 
 
 def read_pack_contents(cluster):
@@ -118,6 +118,10 @@ def read_pack_contents(cluster):
     packs = (content for name, content in cluster.object_store.objects.items() if name.endswith(".pack"))
     decompressor = zstandard.ZstdDecompressor()
     return b"".join(decompressor.stream_reader(io.BytesIO(pack), read_across_frames=True).read() for pack in packs)
+
+
+def is_in_store(cluster, job):
+    return job.id.encode() in read_pack_contents(cluster)
 
 
 def list_used_objects(cluster):

@@ -19,7 +19,7 @@ from qlease.storage.memory_storage import MemoryDisk
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.scenario import SMALL_LIMITS
 from tests.archive import harness
-from tests.archive.harness import archive_programs, call_shard, close_programs, get_leader, wait_until
+from tests.archive.harness import archive_programs, call_shard, close_programs, get_leader, is_in_store, wait_until
 
 
 def assert_is_deleted(cluster, job):
@@ -29,10 +29,6 @@ def assert_is_deleted(cluster, job):
         call_shard(cluster, harness.build_creation(job), ProgramStatus)
     assert call_shard(cluster, api.HasTombstone(job.id), bool)
     assert job.id not in harness.list_ids(cluster) + harness.list_ids(cluster, job.user)
-
-
-def is_in_store(cluster, job):
-    return job.id.encode() in harness.read_pack_contents(cluster)
 
 
 def test_deleted_program_leaves_the_store_and_its_neighbors_stay(cluster):

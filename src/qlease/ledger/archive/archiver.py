@@ -1,10 +1,10 @@
 """The jobs with which a shard's leader changes its archive. They run one at a time, and only they write its rows.
 
-Each change takes three steps: commit a `Sweep` for its prefix, upload and verify objects, and commit the rows that
-point to them. A failure before the last step leaves only unused objects, which the sweep deletes.
+Each change takes three steps: commit a row that names its prefix, upload and verify objects, and commit the rows that
+point to them. A failed rewrite leaves unused objects, which its `Sweep` deletes. A failed first upload is repeated as
+a later generation with the content of its `PendingBundle`, because a copy of the cluster may have committed it.
 """
 
-import contextlib
 import logging
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from qlease.ledger.archive import bundles
 from qlease.ledger.archive.bundles import Bundle, Manifest
-from qlease.ledger.archive.periods import ERASURE_PREFIX, Erasure, Period, Summary, Sweep
+from qlease.ledger.archive.periods import ERASURE_PREFIX, PENDING_KEY, Erasure, PendingBundle, Period, Summary, Sweep
 from qlease.ledger.archive.reader import ArchiveReader
 from qlease.ledger.archive.tombstone_scan import TombstoneScan
 from qlease.ledger.archive.uploads import BundleUpload, StoreAccess
@@ -24,7 +24,7 @@ from qlease.ledger.leader.deletion import ProgramDeleter
 from qlease.ledger.state.commands import Delete, UpdateArchive, encode_command
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.state.records import RowWrite
-from qlease.ledger.stored.programs import ClosedProgram, decode_program
+from qlease.ledger.stored.programs import decode_program
 from qlease.model.errors import QleaseError
 from qlease.model.time_units import SECOND
 from qlease.protocol.archive import ArchiveStatus, compute_slack_s
@@ -35,6 +35,8 @@ from qlease.storage.records.rows import HORIZON_KEY
 
 # One log entry drops the programs of a bundle.
 MAX_BUNDLE_PROGRAMS = 512
+# A bundle takes no further program once it has this size.
+BUNDLE_BYTES: Final = 64 << 20
 # An upload of an abandoned attempt, or of an earlier leader, has ended after this time.
 SWEEP_DELAY_S: Final = 2 * REQUEST_TIMEOUT_S
 _IDLE_S: Final = 1.0
@@ -111,65 +113,97 @@ class Archiver:
         job.due_ns = self._runner.read_clock() + round(delay_s * SECOND)
 
     async def _move_programs(self) -> float:
+        await self._resolve_pending_bundle()
         policy, now_ns = self._state.record.archive_policy, self._runner.read_clock()
         slack_s = compute_slack_s(policy.after_s)
         if policy.url is None or (self._moved_ns is not None and now_ns - self._moved_ns < slack_s * SECOND):
             return _IDLE_S
         before_us = self._deleter.compute_time_before(policy.after_s)
         rows = self._state.records.scan("program/", None, before_us, MAX_BUNDLE_PROGRAMS, oldest_first=True)
-        # By the number of their period. The programs after the last period get a new one.
-        groups: dict[int, list[tuple[int, ClosedProgram]]] = {}
+        groups: dict[int, dict[str, int]] = {}
+        byte_counts = Counter[int]()
         for _, submitted_us, value in rows:
             await self._runner.share_loop()
-            period = self._rows.find_last_period(submitted_us + 1) if submitted_us <= self._summary.end_us else None
-            number = self._summary.period_count if period is None else period.number
-            groups.setdefault(number, []).append((submitted_us, decode_program(value)))
-        moved_count = 0
-        for number, programs in groups.items():
-            moved_count += await self._move_group(policy.url, number, programs)
-        has_more = len(rows) == MAX_BUNDLE_PROGRAMS or moved_count < len(rows)
+            number, program = self._choose_period(submitted_us).number, decode_program(value)
+            if byte_counts[number] < BUNDLE_BYTES:
+                byte_counts[number] += program.stored_bytes
+                groups.setdefault(number, {})[program.status.id] = submitted_us
+        for programs in groups.values():
+            await self._add_bundle(PendingBundle(policy.url, self._draw_prefix(), programs))
+        has_more = len(rows) == MAX_BUNDLE_PROGRAMS or sum(map(len, groups.values())) < len(rows)
         self._moved_ns = None if has_more or not rows else now_ns
         return 0 if has_more else _IDLE_S
 
-    async def _move_group(self, url: str, number: int, programs: list[tuple[int, ClosedProgram]]) -> int:
-        """Move the first of `programs` to a new bundle, and return how many."""
-        period = self._rows.find_period(number) or Period(number, self._summary.end_us + 1)
-        upload = await self._start_upload(url, self._draw_prefix(), number)
-        await upload.add_programs(programs, self._state.records.get)
-        bundle, entries = await upload.finish_bundle(), upload.manifest.programs
-        command, byte_counts = UpdateArchive([]), Counter[str]()
-        async with self._deleter.lock_programs(entries):
-            for _, program in programs:
-                await self._runner.share_loop()
-                if (entry := entries.get(program_id := program.status.id)) is None:
-                    continue
-                byte_counts[entry.user] += entry.stored_bytes
-                if self._state.records.get(f"program/{program_id}") is None:
-                    command.writes.append(Erasure(entry.user, entry.stored_bytes).build_write(program_id, number))
-                else:
-                    command.moved.append(Delete(program_id, program.result_starts, program.pair_starts, program.blobs))
-            await self._add_user_writes(command, number, byte_counts, set(byte_counts))
-            await self._commit_bundle(command, period, bundle, upload.manifest)
-        await self._deleter.wait_for_garbage_collection()
-        return len(entries)
-
     async def _move_tombstones(self) -> float:
         """Move the ledger's tombstones to a bundle, and have the record store purge them and its own."""
+        await self._resolve_pending_bundle()
         if (url := self._state.record.archive_policy.url) is None:
             return _IDLE_S
         scan = self._scan = self._scan or TombstoneScan(self._runner, self._state.records.get_horizon())
         is_full = await scan.extend_scan()
         if not scan.is_worth_purging:
             return _IDLE_S
-        command = UpdateArchive([RowWrite(HORIZON_KEY, b"", "", scan.version)])
         if scan.tombstones:
-            upload = await self._start_upload(url, self._draw_prefix(), number := self._summary.period_count)
-            upload.manifest.tombstones = scan.tombstones
-            await self._commit_bundle(command, Period(number, 0), await upload.finish_bundle(), upload.manifest)
+            await self._add_bundle(PendingBundle(url, self._draw_prefix(), {}, scan.tombstones, scan.version))
         else:
-            await self._commit_update(command)
-        self._scan = TombstoneScan(self._runner, scan.version)
+            await self._commit_update(UpdateArchive([RowWrite(HORIZON_KEY, b"", "", scan.version)]))
+            self._scan = TombstoneScan(self._runner, scan.version)
         return 0 if is_full else _IDLE_S
+
+    def _choose_period(self, submitted_us: int) -> Period:
+        """A program after the last period gets a new one."""
+        period = self._rows.find_last_period(submitted_us + 1) if submitted_us <= self._summary.end_us else None
+        return period or Period(self._summary.period_count, self._summary.end_us + 1)
+
+    async def _add_bundle(self, pending: PendingBundle) -> None:
+        await self._commit_writes([pending.build_write()])
+        await self._write_bundle(pending)
+
+    async def _resolve_pending_bundle(self) -> None:
+        """Repeat an upload that has failed, or abandon it if the archive has another URL."""
+        if (pending := self._rows.find_pending_bundle()) is None:
+            return
+        if pending.url != self._state.record.archive_policy.url:
+            sweep = Sweep(pending.url, pending.prefix, 0)
+            await self._commit_writes([RowWrite(PENDING_KEY, None), sweep.build_write(self._read_time_us())])
+            return
+        read_uploads = partial(bundles.read_earlier_uploads, prefix=pending.prefix)
+        generation, deleted_ids = await self._access.call_store(pending.url, read_uploads)
+        # A copy of the cluster has deleted these, and will read the new generation.
+        for program_id in sorted(deleted_ids.intersection(pending.programs).difference(self._deleter.locked_ids)):
+            if (program := self._state.program_store.find_program(program_id)) is not None:
+                self._deleter.delete_program(program)
+        await self._runner.commit()
+        bundle = await self._write_bundle(pending, generation)
+        await self._delete_unused_objects(bundle.url, bundle.prefix, bundle)
+
+    async def _write_bundle(self, pending: PendingBundle, previous_generation: int | None = None) -> Bundle:
+        """Upload and commit `pending`. `previous_generation` is None for the first attempt."""
+        upload = self._create_upload(pending.url, pending.prefix, previous_generation or 0)
+        upload.manifest.tombstones = dict(pending.tombstones)
+        await upload.add_programs(pending.programs, self._state.records.get)
+        bundle, entries = await upload.finish_bundle(), upload.manifest.programs
+        period = self._choose_period(bundle.oldest_us) if entries else Period(self._summary.period_count, 0)
+        command, byte_counts = UpdateArchive([RowWrite(PENDING_KEY, None)]), Counter[str]()
+        if previous_generation is not None:
+            command.writes.append(Sweep(bundle.url, bundle.prefix, period.number).build_write(self._read_time_us()))
+        async with self._deleter.lock_programs(entries):
+            for program_id, entry in entries.items():
+                await self._runner.share_loop()
+                byte_counts[entry.user] += entry.stored_bytes
+                if (program := self._state.program_store.find_program(program_id)) is None:
+                    erasure = Erasure(entry.user, entry.stored_bytes)
+                    command.writes.append(erasure.build_write(program_id, period.number))
+                else:
+                    command.moved.append(Delete(program_id, program.result_starts, program.pair_starts, program.blobs))
+            await self._add_user_writes(command, period.number, byte_counts, set(byte_counts))
+            if pending.horizon is not None:
+                command.writes.append(RowWrite(HORIZON_KEY, b"", "", pending.horizon))
+            await self._commit_bundle(command, period, bundle, upload.manifest)
+        if pending.horizon is not None:
+            self._scan = TombstoneScan(self._runner, pending.horizon)
+        await self._deleter.wait_for_garbage_collection()
+        return bundle
 
     async def _erase_programs(self) -> float:
         self._erased_period = number = self._rows.find_last_erasure(self._erased_period)
@@ -198,7 +232,7 @@ class Archiver:
         for index, bundle in enumerate(old_bundles):
             if not bundle.program_count:
                 continue
-            manifest = await self._access.call_store(bundle.url, partial(bundles.read_manifest, bundle=bundle))
+            manifest = await self._access.call_store(bundle.url, partial(bundles.read_complete_manifest, bundle=bundle))
             entries = {
                 program_id: entry
                 for program_id, entry in manifest.programs.items()
@@ -206,7 +240,9 @@ class Archiver:
             }
             users.update(entry.user for program_id, entry in manifest.programs.items() if program_id not in entries)
             if entries or len(manifest.programs) != bundle.program_count:
-                upload = await self._start_upload(bundle.url, bundle.prefix, period.number, manifest.generation)
+                sweep = Sweep(bundle.url, bundle.prefix, period.number)
+                await self._commit_writes([sweep.build_write(self._read_time_us())])
+                upload = self._create_upload(bundle.url, bundle.prefix, manifest.generation)
                 await upload.copy_bundle(manifest, entries)
                 period.bundles[index] = await upload.finish_bundle()
                 removed |= entries
@@ -236,15 +272,13 @@ class Archiver:
                 bundle = (
                     next((item for item in period.bundles if item.prefix == sweep.prefix), None) if period else None
                 )
-                # The cluster of which this one is a restored backup may have committed the upload.
-                if bundle is not None or sweep.history_id == self._replica.storage.superblock.history_id:
-                    await self._delete_unused_objects(sweep.url, sweep.prefix, bundle)
+                await self._delete_unused_objects(sweep.url, sweep.prefix, bundle)
                 writes[-1] = sweep.build_write(None)
         except QleaseError:
-            await self._runner.commit(encode_command(UpdateArchive(writes)))
+            await self._commit_writes(writes)
             raise
         if writes:
-            await self._runner.commit(encode_command(UpdateArchive(writes)))
+            await self._commit_writes(writes)
         return 0 if len(sweeps) == _SWEEPS_PER_STEP else _IDLE_S
 
     async def _delete_unused_objects(self, url: str, prefix: str, bundle: Bundle | None) -> None:
@@ -262,11 +296,10 @@ class Archiver:
     def _read_time_us(self) -> int:
         return self._replica.read_log_time() // 1000
 
-    async def _start_upload(self, url: str, prefix: str, period: int, previous_generation: int = 0) -> BundleUpload:
-        sweep = Sweep(url, prefix, period, self._replica.storage.superblock.history_id)
-        await self._runner.commit(encode_command(UpdateArchive([sweep.build_write(self._read_time_us())])))
-        if not previous_generation:
-            await self._access.call_store(url, lambda store: store.put_object(f"{prefix}/{bundles.PENDING_NAME}", b""))
+    async def _commit_writes(self, writes: list[RowWrite]) -> None:
+        await self._runner.commit(encode_command(UpdateArchive(writes)))
+
+    def _create_upload(self, url: str, prefix: str, previous_generation: int) -> BundleUpload:
         return BundleUpload(self._access, url, prefix, max(self._read_time_us(), previous_generation + 1))
 
     async def _add_user_writes(
@@ -286,9 +319,6 @@ class Archiver:
         period_count = max(self._summary.period_count, period.number + 1)
         full_paths = [*self._summary.full_paths, *full_paths]
         await self._commit_update(command, [bundle], end_us=end_us, period_count=period_count, full_paths=full_paths)
-        pending_name = f"{bundle.prefix}/{bundles.PENDING_NAME}"
-        with contextlib.suppress(QleaseError):
-            await self._access.call_store(bundle.url, lambda store: store.delete_object(pending_name))
 
     async def _commit_update(
         self, command: UpdateArchive, added: Sequence[Bundle] = (), removed: Sequence[Bundle] = (), **fields: object

@@ -4,9 +4,10 @@ The packs are one sequence of bytes, in which each program's compressed rows are
 named `{generation}-{SHA-256}.{kind}`. The manifest has the digest of each head, and a head that of each of its rows.
 
 A later generation of a bundle differs only in that some programs have become tombstones. It can therefore stand in
-for an earlier one, to which a restored backup points.
+for an earlier one, to which a restored backup or a copy of the cluster points.
 """
 
+import contextlib
 import hashlib
 from bisect import bisect_right
 from collections.abc import Collection, Iterator
@@ -23,9 +24,6 @@ from qlease.storage.encoding import build_newer_format_error
 from qlease.storage.object_store import ObjectMissingError, ObjectStore
 
 BUNDLE_VERSION: Final = 1
-# This empty object exists from a bundle's first upload until its commit. Without it, a copy of the cluster's disks from
-# that time would delete the bundle as abandoned. Its generation precedes every manifest's, so a sweep removes it too.
-PENDING_NAME: Final = "1-pending"
 # Deleting a program rewrites the packs that it shares with others.
 PACK_BYTES = 4 << 20
 _COMPRESSION_LEVEL: Final = 1
@@ -208,23 +206,34 @@ def read_manifest(store: ObjectStore, bundle: Bundle) -> Manifest:
     try:
         return _decode_manifest(read_object(store, bundle.prefix, bundle.manifest_name))
     except ObjectMissingError:
-        names = store.list_objects(bundle.prefix)
-        generations = {name: get_generation(name) or 0 for name in names if name.endswith(".manifest")}
-        for name in sorted(generations, key=generations.__getitem__, reverse=True):
-            if generations[name] > (get_generation(bundle.manifest_name) or 0):
-                manifest = _decode_manifest(read_object(store, bundle.prefix, name))
-                if manifest.is_complete(names):
-                    return manifest
-        raise
+        if (manifest := _find_later_manifest(store, bundle, store.list_objects(bundle.prefix))) is None:
+            raise
+        return manifest
+
+
+def read_complete_manifest(store: ObjectStore, bundle: Bundle) -> Manifest:
+    """Like `read_manifest`, but prefer a later generation also if a pack was replaced."""
+    manifest, names = read_manifest(store, bundle), store.list_objects(bundle.prefix)
+    return manifest if manifest.is_complete(names) else _find_later_manifest(store, bundle, names) or manifest
+
+
+def read_earlier_uploads(store: ObjectStore, prefix: str) -> tuple[int, set[str]]:
+    """Return the last generation under `prefix` or 0, and the IDs that an intact manifest there has as deleted."""
+    names, deleted_ids = store.list_objects(prefix), set[str]()
+    for name in filter(_is_manifest, names):
+        with contextlib.suppress(ArchiveDamagedError):
+            tombstones = _decode_manifest(read_object(store, prefix, name)).tombstones
+            deleted_ids.update(program_id for program_id, value in tombstones.items() if value == DELETED_TOMBSTONE)
+    return max((get_generation(name) or 0 for name in names), default=0), deleted_ids
 
 
 def delete_unused_objects(store: ObjectStore, prefix: str, bundle: Bundle | None) -> None:
-    """Delete what precedes `bundle` under `prefix`, or without one an upload that no cluster has committed.
+    """Delete what precedes `bundle` under `prefix`, manifests first.
 
-    Manifests go first.
+    Without `bundle`, delete an upload unless it has a manifest, which a copy of the cluster may have committed.
     """
     names = store.list_objects(prefix)
-    if bundle is None and PENDING_NAME not in names and any(name.endswith(".manifest") for name in names):
+    if bundle is None and any(map(_is_manifest, names)):
         return
     if bundle is not None:
         manifest = read_manifest(store, bundle)
@@ -234,8 +243,23 @@ def delete_unused_objects(store: ObjectStore, prefix: str, bundle: Bundle | None
         if any(is_older) and not manifest.is_complete(names):
             raise ArchiveDamagedError(f"a pack of the archive's bundle {bundle.url}/{prefix} is missing")
         names = [name for name, is_old in zip(names, is_older, strict=True) if is_old and name not in used_names]
-    for name in sorted(names, key=lambda name: not name.endswith(".manifest")):
+    for name in sorted(names, key=lambda name: not _is_manifest(name)):
         store.delete_object(f"{prefix}/{name}")
+
+
+def _is_manifest(object_name: str) -> bool:
+    return object_name.endswith(".manifest")
+
+
+def _find_later_manifest(store: ObjectStore, bundle: Bundle, object_names: list[str]) -> Manifest | None:
+    """Return the last complete manifest of a later generation than that of `bundle`."""
+    generations = {name: get_generation(name) or 0 for name in filter(_is_manifest, object_names)}
+    for name in sorted(generations, key=generations.__getitem__, reverse=True):
+        if generations[name] > (get_generation(bundle.manifest_name) or 0):
+            manifest = _decode_manifest(read_object(store, bundle.prefix, name))
+            if manifest.is_complete(object_names):
+                return manifest
+    return None
 
 
 def _decode_manifest(content: bytes) -> Manifest:

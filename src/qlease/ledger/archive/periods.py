@@ -19,6 +19,7 @@ PERIOD_PREFIX: Final = f"{PERMANENT_PREFIX}period/"
 USER_PREFIX: Final = f"{PERMANENT_PREFIX}user/"
 ERASURE_PREFIX: Final = "erasure/"
 SWEEP_PREFIX: Final = "sweep/"
+PENDING_KEY: Final = "pending-bundle/"
 PERIODS_PER_USER_ROW = 4096
 # The owner of each period that still has a program.
 _OCCUPIED: Final = "occupied"
@@ -73,13 +74,28 @@ class Erasure(msgspec.Struct, frozen=True, array_like=True):
         return RowWrite(ERASURE_PREFIX + program_id, msgspec.msgpack.encode(self), str(period), period + 1)
 
 
+class PendingBundle(msgspec.Struct, frozen=True, array_like=True):
+    """The content of the next bundle, which is committed before its upload.
+
+    It has either `programs`, with their submission times by ID, or the `tombstones` up to the version `horizon`.
+    """
+
+    url: str
+    prefix: str
+    programs: dict[str, int] = {}
+    tombstones: dict[str, bytes] = {}
+    horizon: int | None = None
+
+    def build_write(self) -> RowWrite:
+        return RowWrite(PENDING_KEY, msgspec.msgpack.encode(self), "", 1)
+
+
 class Sweep(msgspec.Struct, frozen=True, array_like=True):
-    """A prefix that may have unused objects. It is committed before each upload, in the log of `history_id`."""
+    """A prefix that may have unused objects."""
 
     url: str
     prefix: str
     period: int
-    history_id: int
 
     def build_write(self, time_us: int | None) -> RowWrite:
         """A `time_us` of None deletes the row."""
@@ -96,6 +112,9 @@ class PeriodRows:
 
     def find_period(self, number: int) -> Period | None:
         return self._find_row(f"{PERIOD_PREFIX}{number}", Period)
+
+    def find_pending_bundle(self) -> PendingBundle | None:
+        return self._find_row(PENDING_KEY, PendingBundle)
 
     def find_last_period(self, before_us: int | None, is_occupied: bool = False) -> Period | None:
         """Return the last period that starts before `before_us`. With `is_occupied`, it must have a program."""

@@ -130,19 +130,23 @@ class ArchiveReader:
         return self._cache[key].value
 
     def _fetch_manifest(self, bundle: Bundle) -> Fetched:
-        manifest = bundles.read_manifest(self._open_store(bundle.url), bundle)
-        return Fetched(bundle, manifest, _ITEM_BYTES * (1 + len(manifest.programs) + len(manifest.tombstones)))
+        return _wrap_manifest(bundle, bundles.read_manifest(self._open_store(bundle.url), bundle))
 
     def _fetch_extent(
         self, bundle: Bundle, manifest: Manifest, entry: ProgramEntry, extent: Extent, decode: Callable[[bytes], object]
     ) -> Fetched:
         """If a later generation has replaced the pack, return that generation's manifest instead."""
+        store = self._open_store(bundle.url)
         try:
-            content = bundles.read_extent(self._open_store(bundle.url), bundle.prefix, manifest, entry, extent)
+            content = bundles.read_extent(store, bundle.prefix, manifest, entry, extent)
         except ObjectMissingError:
-            if (fetched := self._fetch_manifest(bundle)).value.generation > manifest.generation:
-                return fetched
+            if (later := bundles.read_complete_manifest(store, bundle)).generation > manifest.generation:
+                return _wrap_manifest(bundle, later)
             raise
         value = decode(content)
         row_count = len(value.rows) if isinstance(value, Head) else 0
         return Fetched(extent.digest, value, len(content) + _ITEM_BYTES * (1 + row_count))
+
+
+def _wrap_manifest(bundle: Bundle, manifest: Manifest) -> Fetched:
+    return Fetched(bundle, manifest, _ITEM_BYTES * (1 + len(manifest.programs) + len(manifest.tombstones)))

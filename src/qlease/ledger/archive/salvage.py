@@ -12,7 +12,9 @@ from qlease.ledger.state.records import RowWrite
 from qlease.storage.records.rows import HORIZON_KEY, PERMANENT_PREFIX, Row
 from qlease.storage.records.table import RecordTable
 
-ROW_PREFIXES: Final = (PERMANENT_PREFIX, periods.ERASURE_PREFIX, periods.SWEEP_PREFIX)
+# Such a row may refer to a lost period or program. Its job would then delete objects that an admin may still want.
+_JOB_PREFIXES: Final = (periods.SWEEP_PREFIX, periods.PENDING_KEY)
+ROW_PREFIXES: Final = (PERMANENT_PREFIX, periods.ERASURE_PREFIX, *_JOB_PREFIXES)
 
 
 class ArchiveSalvage:
@@ -42,8 +44,7 @@ class ArchiveSalvage:
             summary.end_us = max(summary.end_us, row.order)
         if key == HORIZON_KEY:
             self._writes.append(RowWrite(key, b"", "", row.order))
-        # Without its period's row, a sweep would delete objects that an admin may still want.
-        elif not row.is_intact() or key.startswith(periods.SWEEP_PREFIX):
+        elif not row.is_intact() or key.startswith(_JOB_PREFIXES):
             self._writes.append(RowWrite(key, None))
         else:
             self._add_value(key, row.decompress_value() or b"")

@@ -1,20 +1,17 @@
 """Writes one generation of a bundle. It returns only objects that a majority of the replicas has verified."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping
 from functools import partial
-from typing import Final, TypeVar
+from typing import TypeVar
 
 from qlease.ledger.archive import bundles
 from qlease.ledger.archive.bundles import BUNDLE_VERSION, Bundle, Manifest, Pack, PackBuilder, PackChange
 from qlease.ledger.archive.reader import StoreOpener
 from qlease.ledger.archive.verification import ObjectVerifier
 from qlease.ledger.leader.tasks import TaskRunner, run_job
-from qlease.ledger.stored.programs import ClosedProgram, RowReader, list_row_keys
+from qlease.ledger.stored.programs import DELETED_TOMBSTONE, RowReader, decode_program, list_row_keys
 from qlease.storage.job_queue import Executor
 from qlease.storage.object_store import ObjectStore
-
-# A bundle takes no further program once it has this size.
-BUNDLE_BYTES: Final = 64 << 20
 
 T = TypeVar("T")
 
@@ -46,25 +43,21 @@ class BundleUpload:
         self._url = url
         self._prefix = prefix
 
-    async def add_programs(self, programs: Sequence[tuple[int, ClosedProgram]], read_row: RowReader) -> None:
-        """Add the first of `programs`, which have their submission times, up to `BUNDLE_BYTES`.
-
-        A program may be deleted meanwhile. It is then left out, or lacks rows.
-        """
+    async def add_programs(self, submission_times_us: Mapping[str, int], read_row: RowReader) -> None:
+        """Add each program by its ID. One that is deleted becomes a tombstone, or lacks rows if it was being added."""
         builder = PackBuilder(self.manifest)
-        for submitted_us, program in programs:
-            if builder.size >= BUNDLE_BYTES:
-                break
-            status = program.status
-            if (program_value := read_row(f"program/{status.id}")) is None:
+        for program_id, submitted_us in submission_times_us.items():
+            if (program_value := read_row(f"program/{program_id}")) is None:
+                self.manifest.tombstones[program_id] = DELETED_TOMBSTONE
                 continue
+            program = decode_program(program_value)
             for key in list_row_keys(program):
                 if (value := read_row(key)) is not None:
                     builder.add_row(key, value)
                 if builder.is_pack_full:
                     await self._add_pack(builder.take_pack())
                 await self._access.runner.share_loop()
-            builder.finish_program(status.id, program_value, status.user, submitted_us, program.stored_bytes)
+            builder.finish_program(program_id, program_value, program.status.user, submitted_us, program.stored_bytes)
         await self._add_pack(builder.take_pack())
 
     async def copy_bundle(self, old: Manifest, removed_ids: Collection[str]) -> None:
