@@ -161,7 +161,11 @@ class Backend:
             request, ReadResults | ReadPairs | ReadBlob | ListPrograms | GetProgram | HasTombstone
         ):
             return await self.client.call(replicas, request, response_type, timeout_s=timeout_s)
+        queued_at = self._read_clock()
         async with self._read_slots.setdefault((request.user, replicas[0]), asyncio.Semaphore(MAX_USER_READ_COUNT)):
+            # Its client has probably disconnected, and a backlog of such reads would delay every later one.
+            if self._read_clock() - queued_at > timeout_s:
+                raise UnavailableError(f"the read has waited for over {timeout_s:g} s behind this user's other reads")
             return await self.client.call(replicas, request, response_type, timeout_s=timeout_s)
 
     async def cancel_program(self, request: CancelProgram) -> ProgramStatus:
