@@ -417,3 +417,7 @@ and the first read of a final state came up to 4.7 s after the expiry. An audit 
 13. **Accepted programs on long routes failed,** with a reason: 7 of 200, without any fault. See scaling.md.
 
 Not checked: the catalog's replicas by the audit, old, corrupt or full disks, wrong clocks, fair share, batches and large blobs.
+
+## Seventh check
+
+For 0.7.0. `python -m tests.promises.changes.release_check` runs its fixed faults and changes.

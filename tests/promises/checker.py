@@ -148,7 +148,8 @@ def add_statistics(report, history, limits):
         if pair_id in history.pairs_by_id
     )
     counts["results dated from their pair"] += count_redated_results(history)
-    counts["multi-hop results"] += sum(len(result["pairs"]) > 1 for result in history.remote_results)
+    counts["multi-hop results"] += sum(len(result["route"]) > 2 for result in history.remote_results)
+    counts["purified results"] += sum(len(result["pairs"]) >= len(result["route"]) for result in history.remote_results)
     counts["results"] += len(history.results)
     counts["remote results"] += len(history.remote_results)
     for result in history.remote_results:

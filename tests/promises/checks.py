@@ -200,8 +200,9 @@ def check_completion(history, limits):
     result_count = len(history.job["operations"]) * submission["executions"]
     if not len(history.results) == status["operation_count"] == result_count:
         yield "P6", f"the completed program has {len(history.results)} of {result_count} results"
-    if status["counts"] != history.job["expected"]:
-        yield "answer", f"counts are {status['counts']}; expected {history.job['expected']}"
+    counts, expected = status["counts"] or {}, history.job["expected"]
+    if sum(counts.values()) != submission["shots"] or expected not in (None, counts):
+        yield "answer", f"counts are {counts}; expected {expected or submission['shots']}"
 
 
 def check_result_lines(history, limits):
@@ -276,7 +277,7 @@ def check_order(history, limits):
 def check_corrections(history, limits):
     """Each end is corrected by the parity of the bits that the other halves of the pairs gave."""
     for result in history.remote_results:
-        if len(result["measured_bits"]) != 2 * len(result["pairs"]):
+        if len(result["measured_bits"]) != 2 * (len(result["route"]) - 1):
             yield "answer", f"result {result['sequence']} does not have one measured bit for each half"
         parities = [functools.reduce(operator.xor, result["measured_bits"][offset::2]) for offset in (1, 0)]
         if result["corrections"] != parities:
@@ -293,13 +294,25 @@ def check_consumption(history, limits):
             yield "P1", f"pair {pair['id']} is consumed, but no result names it"
     for result in history.remote_results:
         route = result["route"]
-        expected = [
-            ("consumed", result["execution"], result["operation"], sorted(link)) for link in itertools.pairwise(route)
-        ]
+        links = [sorted(link) for link in itertools.pairwise(route)]
+        # The pairs that purification has sacrificed follow, hop by hop.
+        links += [link for link in links for _ in range(len(result["pairs"]) // len(links) - 1)]
+        expected = [("consumed", result["execution"], result["operation"], link) for link in links]
         pairs = [history.pairs_by_id[pair_id] for pair_id in result["pairs"] if pair_id in history.pairs_by_id]
         actual = [(pair["state"], pair.get("execution"), pair.get("operation"), sorted(pair["link"])) for pair in pairs]
         if actual != expected or [route[0], route[-1]] != result["processors"]:
             yield "P1", f"result {result['sequence']} on route {route} has the pairs {actual}"
+
+
+def check_purification(history, limits):
+    submission = history.job["submission"]
+    min_fidelity = submission.get("min_pair_fidelity", 0)
+    round_counts = (0, 1, 2) if min_fidelity else (submission.get("purification_rounds", 0),)
+    for result in history.remote_results:
+        if len(result["pairs"]) not in [(len(result["route"]) - 1) << count for count in round_counts]:
+            yield "purification", f"result {result['sequence']} has pairs for none of {round_counts} rounds"
+        if result["fidelity"] < min_fidelity:
+            yield "purification", f"result {result['sequence']} has fidelity {result['fidelity']} < {min_fidelity}"
 
 
 def check_lifetimes(history, limits):
@@ -385,6 +398,7 @@ PROGRAM_CHECKS = (
     check_order,
     check_corrections,
     check_consumption,
+    check_purification,
     check_lifetimes,
     check_timestamps,
     check_finalization,

@@ -3,12 +3,18 @@
 import random
 from typing import NamedTuple
 
-KINDS = ("adjacent", "multi-hop", "conditional", "repeated")
+KINDS = ("adjacent", "multi-hop", "conditional", "repeated", "purified")
 INVERSES = {"h": "h", "s": "sdg", "t": "tdg", "sx": "sxdg", "cx": "cx", "cz": "cz"}
 QUBITS_PER_PART = 3
 SHOT_COUNT = 12
 # Classical bit 0 is register `m`, which conditions read. Qubit `i` is finally measured into bit `i + 1`.
 CONDITION_BIT = 0
+# Noise lets rounds fail, and makes the counts random.
+PURIFICATION_OPTIONS = (
+    {"purification_rounds": 1},
+    {"purification_rounds": 2},
+    {"min_pair_fidelity": 0.91, "noise": {"initial_fidelity": 0.9}, "ideal": False},
+)
 
 
 class Operation(NamedTuple):
@@ -19,7 +25,7 @@ class Operation(NamedTuple):
 
 
 def build_job(generator, kind, links, layer_count):
-    """Return the `submission`, its `operations` and its `expected` counts. `links` is the testbed's link list."""
+    """Return the `submission`, its `operations` and its `expected` counts, if known. `links` are the testbed's."""
     part_count = 3 if kind == "conditional" else 2
     qubit_count = part_count * QUBITS_PER_PART
     bits = [generator.randrange(2) for _ in range(qubit_count)]
@@ -39,8 +45,10 @@ def build_job(generator, kind, links, layer_count):
         "shots": SHOT_COUNT,
         "ideal": True,
     }
-    bitstring = "".join(map(str, reversed(bits))) + " 0"
-    return {"submission": submission, "operations": operations, "expected": {bitstring: SHOT_COUNT}}
+    if kind == "purified":
+        submission |= generator.choice(PURIFICATION_OPTIONS)
+    expected = {"".join(map(str, reversed(bits))) + " 0": SHOT_COUNT} if submission["ideal"] else None
+    return {"submission": submission, "operations": operations, "expected": expected}
 
 
 def build_layer(generator, qubit_count):

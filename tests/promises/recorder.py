@@ -40,6 +40,8 @@ IMPOSSIBLE_DEADLINE_PROBABILITY = 0.1
 IMPOSSIBLE_DEADLINE_S = 0.001
 FIRST_ATTEMPT_PROBABILITY = 0.7
 TOKEN_CHANGE_INTERVAL_S = 2
+# Beyond this many open requests, polls slow down in proportion.
+MAX_UNTHROTTLED_REQUEST_COUNT = 150
 
 
 class Recorder:
@@ -52,6 +54,7 @@ class Recorder:
         self.program_ids = {}
         self.clock_offset = time.time() - time.monotonic()
         self.is_stopping = False
+        self.open_request_count = 0
         self.time_scale = 1.0
         self.final_state_limit_s = FINALIZATION_LIMIT_S
 
@@ -77,6 +80,7 @@ class Recorder:
         if fields.get("is_first_attempt"):
             headers["Qlease-First-Attempt"] = "true"
         timeout = aiohttp.ClientTimeout(connect=timeout_s, sock_read=timeout_s)
+        self.open_request_count += 1
         try:
             async with self.session.request(
                 method, url + path, headers=headers, json=body, timeout=timeout
@@ -93,6 +97,7 @@ class Recorder:
                     }
         except (aiohttp.ClientError, OSError) as error:
             event["error"] = f"{type(error).__name__}: {error}"
+        self.open_request_count -= 1
         event["end"] = self.read_time()
         if kind != "setup":  # Those responses contain tokens.
             self.write_event(**event)
@@ -105,6 +110,9 @@ class Recorder:
             *lines, remainder = (remainder + chunk).split(b"\n")
             event["lines"] += (line.decode() for line in lines)
             event["arrivals"].append((self.read_time(), len(event["lines"])))
+
+    async def wait_for_next_poll(self, interval_s):
+        await asyncio.sleep(interval_s * max(1, self.open_request_count / MAX_UNTHROTTLED_REQUEST_COUNT))
 
     async def retry_request(self, *arguments, **options):
         """Repeat a request until its response is complete and neither 429 nor 503."""
@@ -173,7 +181,7 @@ class Recorder:
             # Reads overlap, so that a gateway that does not answer delays no other read.
             while not completion.done():
                 tasks.create_task(self.poll_program(name, user, path, cursor))
-                await asyncio.sleep(POLL_INTERVAL_S)
+                await self.wait_for_next_poll(POLL_INTERVAL_S)
 
     async def follow_program(self, name, user, path, cursor):
         """Follow the result stream to its end, resuming on other gateways, and wait for a final state."""
@@ -208,7 +216,7 @@ class Recorder:
                 tasks.create_task(self.read_pair_list(name, user, path, watched))
                 if watched["id"]:
                     tasks.create_task(self.read_pair(name, user, path, watched))
-                await asyncio.sleep(PAIR_POLL_INTERVAL_S * self.time_scale)
+                await self.wait_for_next_poll(PAIR_POLL_INTERVAL_S * self.time_scale)
 
     async def read_pair_list(self, name, user, path, watched):
         """Without a watched pair, choose a live one, or else the last one."""

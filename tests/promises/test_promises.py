@@ -174,6 +174,10 @@ ALTERATIONS = {
         "no result names it": lambda record: record.update_results(pairs=[]),
         "has the pairs": lambda record: record.update_pairs(state="expired"),
     },
+    "check_purification": {
+        "rounds": lambda record: record.history.job["submission"].update(purification_rounds=1),
+        "has fidelity": lambda record: record.history.job["submission"].update(min_pair_fidelity=1.1),
+    },
     "check_lifetimes": {
         "not one lifetime": lambda record: record.update_pairs(expires_at=record.pair["expires_at"] + 0.001),
         "has pair_age_ms": lambda record: record.update_results(pair_age_ms=200.001),

@@ -26,13 +26,12 @@ from msgspec.structs import replace
 
 from qlease.client.client import Client
 from qlease.cluster.changes import fetch_map, fetch_progress
-from qlease.cluster.launcher import open_cluster
 from qlease.model.errors import QleaseError
 from qlease.model.testbed import BUILT_IN_TESTBEDS, TestbedSpec, build_grid_links
 from qlease.model.testbed_file import write_testbed
 from tests.promises.changes.hosts import LoopbackDeployment, pause_object_store
 from tests.promises.changes.storage_load import StorageRecorder, check_storage_record
-from tests.promises.checker import Violation, check_record, find_stalls, read_record
+from tests.promises.checker import Violation, check_record, find_late_revocations, find_stalls, read_record
 from tests.promises.recorder import Recorder
 
 RECOVERY_TIMEOUT_S = 120
@@ -60,22 +59,32 @@ class Campaign:
         self.worker_counts = (7, 8, 2) if options.regions else (3, 1, 2, 4)
         self.outages, self.counts, self.recorders, self.dead_hosts = [], collections.Counter(), [], set()
         self.update_times, self.output_digests, self.coordinator_hosts = {}, {}, []
-        self.newest_host = None
+        self.newest_host, self.violations = None, []
 
     def log(self, text):
         print(f"{time.time():.2f} {text}", flush=True)
 
+    def write_inventory(self, path):
+        """Return the hosts."""
+        hosts = list(itertools.islice(self.deployment.unused_hosts, 5))
+        path.write_text(f"hosts = {json.dumps(hosts)}\ncores = 2\nmemory_gib = 8\n")
+        return hosts
+
+    def list_plan_options(self):
+        return [
+            *("--coordinators", 3, "--shards", 1, "--workers", self.worker_counts[0], "--spares", 0),
+            "--regional-schedulers" if self.options.regions else "--no-regional-schedulers",
+            *("--set", f"repair_after_s={REPAIR_AFTER_S}"),
+        ]
+
     def start_deployment(self):
         deployment, root = self.deployment, self.deployment.root
-        hosts = list(itertools.islice(deployment.unused_hosts, 5))
-        (root / "hosts.toml").write_text(f"hosts = {json.dumps(hosts)}\ncores = 2\nmemory_gib = 8\n")
+        hosts = self.write_inventory(root / "hosts.toml")
         write_testbed(self.testbed, root / "testbed.toml")
         status, output = deployment.run_command(
             *("cluster", "plan", "--inventory", root / "hosts.toml", "--output", deployment.plan_directory),
             *("--testbed", root / "testbed.toml", "--no-tls", "--base-port", 13700, "--compilers", 1),
-            *("--coordinators", 3, "--shards", 1, "--workers", self.worker_counts[0], "--spares", 0),
-            "--regional-schedulers" if self.options.regions else "--no-regional-schedulers",
-            *("--set", f"repair_after_s={REPAIR_AFTER_S}"),
+            *self.list_plan_options(),
         )
         assert status == 0, output
         if server := json.loads(os.environ.get("QLEASE_TEST_S3", "null")):
@@ -303,9 +312,8 @@ class Campaign:
         self.log(f"  fault: {fault} of {leader if fault == 'kill leader' else hosts} for {duration_s:.1f} s")
         self.counts[f"fault {fault}"] += 1
         if fault == "kill leader":
-            if process := open_cluster(deployment.root / leader_host).get_processes().get(leader):
-                for item in deployment.list_processes([leader_host]):
-                    item.kill() if item.pid == process.pid else None
+            if process := deployment.find_node_process(leader, leader_host):
+                process.kill()
         elif fault == "store pause":
             with pause_object_store():
                 time.sleep(2 * duration_s)
@@ -364,6 +372,12 @@ class Campaign:
         self.wait_until_settled()
         deployment.stop_hosts(self.dead_hosts.intersection(deployment.supervisors))
 
+    def run_turns(self, executor, load):
+        end = time.monotonic() + self.options.duration
+        time.sleep(8)
+        while time.monotonic() < end and not load.done():
+            self.run_turn(executor)
+
     async def record_load(self):
         cluster, root = self.deployment.open_plan(), self.deployment.root
 
@@ -387,18 +401,18 @@ class Campaign:
 
     def run(self):
         """Return the violations."""
-        deployment, violations = self.deployment, []
+        deployment, violations = self.deployment, self.violations
         with ThreadPoolExecutor() as executor:
             try:
                 self.start_deployment()
-                load, end = executor.submit(asyncio.run, self.record_load()), time.monotonic() + self.options.duration
-                time.sleep(8)
-                while time.monotonic() < end and not load.done():
-                    self.run_turn(executor)
+                load = executor.submit(asyncio.run, self.record_load())
+                self.run_turns(executor, load)
                 for recorder in self.recorders:
                     recorder.stop_arrivals()
                 load.result(3 * RECOVERY_TIMEOUT_S)
                 violations += self.check_outputs()
+                with self.connect() as client:
+                    self.log(f"archive: {client.get_archive()}")
             except BaseException:
                 self.log(deployment.run_command("cluster", "status", "--data-dir", deployment.plan_directory)[1])
                 if self.recorders and not load.done():
@@ -409,6 +423,7 @@ class Campaign:
                 deployment.remove_voter_records()
         report = check_record(events := read_record(deployment.root / "programs.gz"), self.outages)
         self.log(f"stalls: {[stall for stall in find_stalls(events) if stall[1] > 2 * self.options.time_scale]}")
+        self.log(f"maximums: {dict(report.maximums)}, late revocations: {find_late_revocations(events[1:])}")
         violations += check_testbed_versions(events, self.update_times)
         storage_events = read_record(deployment.root / "storage.gz")
         self.counts.update(report.counts)
@@ -416,6 +431,7 @@ class Campaign:
         deployment.collect_data()
         outages = [f"--outage={start}..{end}" for start, end in self.outages]
         status, output = deployment.run_command("audit", "--data-dir", deployment.plan_directory, *outages)
+        self.log(f"audit: {' '.join(output.split())[:1000]}")
         violations += [Violation("audit", "audit", "plan", output)] * bool(status)
         return [*violations, *report.violations, *check_storage_record(storage_events)]
 
@@ -436,6 +452,17 @@ def check_testbed_versions(events, update_times):
             yield Violation("testbed", "check_testbed_versions", event["job"], text)
 
 
+def print_report(campaign, violations):
+    """Exit with status 1 if there are `violations`."""
+    groups = collections.defaultdict(list)
+    for violation in violations:
+        groups[f"{violation.promise} {violation.check}"].append(f"{violation.subject}: {violation.description}")
+    print(json.dumps(dict(sorted(campaign.counts.items()))), f"outages: {campaign.outages}", sep="\n")
+    for name, texts in groups.items():
+        print(f"{name}: {len(texts)} violations", *texts[:: len(texts) // 5 + 1], sep="\n  ")
+    sys.exit(bool(groups))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("directory", type=Path)
@@ -450,13 +477,7 @@ def main():
     parser.add_argument("--fault", action="append", choices=FAULTS)
     options = parser.parse_args()
     options.directory.mkdir()
-    groups, campaign = collections.defaultdict(list), Campaign(options)
-    for violation in campaign.run():
-        groups[f"{violation.promise} {violation.check}"].append(f"{violation.subject}: {violation.description}")
-    print(json.dumps(dict(sorted(campaign.counts.items()))), f"outages: {campaign.outages}", sep="\n")
-    for name, texts in groups.items():
-        print(f"{name}: {len(texts)} violations", *texts[:: len(texts) // 5 + 1], sep="\n  ")
-    sys.exit(bool(groups))
+    print_report(campaign := Campaign(options), campaign.run())
 
 
 if __name__ == "__main__":

@@ -87,6 +87,10 @@ class LoopbackDeployment:
         supervisors = [self.supervisors[host] for host in hosts if self.supervisors[host].poll() is None]
         return [process for parent in supervisors for process in (parent, *parent.children(recursive=True))]
 
+    def find_node_process(self, node_name, host):
+        status = open_cluster(self.root / host).get_processes().get(node_name)
+        return next((process for process in self.list_processes([host]) if status and process.pid == status.pid), None)
+
     def signal_hosts(self, hosts, signal_number):
         for process in (processes := self.list_processes(hosts)):
             with contextlib.suppress(psutil.NoSuchProcess):
