@@ -7,7 +7,7 @@ It listed what the manual promises of them, recorded clients, and compared the t
 
 | Finding | How it showed | Outcome |
 |---|---|---|
-| **Data loss.** A copy of a running cluster's directory deleted bundles that the original had committed after the copy was made. The copy has the same history ID, so it swept the upload as its own abandoned one. | Reading the sweep, then a simulated copy | Fixed: a marker object exists until the commit, and a complete bundle without one is never swept. It remains possible if the original dies between its commit and the marker's deletion, and stays down while the copy runs. |
+| **Data loss.** A copy of a running cluster's directory deleted bundles that the original had committed after the copy was made. The copy has the same history ID, so it swept the upload as its own abandoned one. | Reading the sweep, then a simulated copy | Fixed, at first with a marker object that left a window, and then by [repeating the upload](archive.md#interrupted-moves) |
 | After `testbed update`, running programs kept placements that no longer worked. One stalled on a processor that could not swap until it failed, and another used data qubits that were gone. | Random updates of any key. The existing seeds only ever improve the devices. | Fixed: a restored placement is checked, with its purification rounds |
 | A worker that died within a second of a change moved after 11 s, where 1.5 or 5 s are promised. Each layout reset the uptime that ends the grace of a first start. | Gaps in a followed result stream | Fixed. The longest of 51 gaps is now 2.9 s, and 1.2 s with a spare |
 | While shards were added, a region did not follow the former owner of an ID that another region had admitted. The admission lapsed, so the program waited 4 s and its user passed `max_active_programs`. | One of 315 seeds | Fixed |
@@ -15,7 +15,7 @@ It listed what the manual promises of them, recorded clients, and compared the t
 | A finished program's estimate still counted toward `max_stored_mib`. After a change of workers that refused a user for 265 s. | A recorded client never finished | Fixed |
 | A minimum fidelity was refused if the best links led through a processor with too few slots for the rounds, although another route had them. | The test of the second row | Fixed |
 | A program that arrives just after an update that raises `pair_lifetime_ms` runs with the longer lifetime. The shard rejects those results, so it took 40 s and 42 rollbacks instead of 0.7 s. The traces break P2. | Reading the check, which precedes the switch by about 0.1 s | Fixed: each run has its own lifetime. The shard's timeouts still follow the longer one, so a paused controller makes that program's pairs final late. That is an expected failure |
-| A backup from before `remove-host` or a repair does not restore with the present plan. Its replicas wait for the old host, which `replace-host` no longer knows. | A restore of real processes | The manual has the missing step. Both that and `force-recovery` restored every program |
+| A backup from before `remove-host` or a repair does not restore with the present plan. Its replicas wait for the old host, which `replace-host` no longer knows. | A restore of real processes | A manual edit of the plan, or `force-recovery`, restored every program. Since [fixed](promise-check.md#seventh-check) |
 | A restarted gateway counts a shard that is down as empty, so a user can store more than the quota meanwhile. | The simulator | Stated in the manual |
 
 ## Real processes

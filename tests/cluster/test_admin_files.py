@@ -8,11 +8,12 @@ from pathlib import Path
 
 import pytest
 from cryptography import x509
+from msgspec.structs import replace
 
 from qlease.cluster import certificates
 from qlease.cluster import directory as directory_module
 from qlease.cluster.backup.backups import create_backup, restore_backup
-from qlease.cluster.config import AddressBook, read_config
+from qlease.cluster.config import AddressBook, read_config, store_cached_map
 from qlease.cluster.credentials import load_credentials
 from qlease.cluster.deployment.files import replace_host, write_deployment
 from qlease.cluster.deployment.inventory import load_inventory
@@ -44,6 +45,15 @@ def test_replace_host_reissues_a_generated_certificate(tmp_path):
         assert replace_host(plan.path, old_host, new_host)[1] == []
         hosts = list_certificate_hosts(plan.gateway_key_file)
         assert new_host in hosts and old_host not in hosts
+
+
+def test_certificate_is_reissued_after_a_repair_has_moved_a_gateway(tmp_path):
+    config = read_config((plan := write_plan(tmp_path)).cluster_file)
+    first, second = (config.addresses[name] for name in config.layout.list_gateways()[:2])
+    moved = {"gateway-0-c0": replace(first, host=second.host, epoch=1)}
+    store_cached_map(plan, replace(config.cluster_map, version=1, addresses=config.addresses | moved))
+    assert replace_host(plan.path, second.host, "host9")[1] == []
+    assert "host9" in list_certificate_hosts(plan.gateway_key_file)
 
 
 @pytest.mark.parametrize("issuer", ["another authority", "this authority"])

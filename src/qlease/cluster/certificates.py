@@ -32,8 +32,11 @@ def issue_certificates(directory: ClusterDirectory, gateway_hosts: Iterable[str]
         _issue_gateway_certificate(directory, gateway_hosts)
 
 
-def update_gateway_certificate(directory: ClusterDirectory, old_hosts: Set[str], new_hosts: Set[str]) -> bool:
-    """Reissue the gateways' certificate if qlease issued it for `old_hosts`. Return False if it is the admin's own."""
+def update_gateway_certificate(directory: ClusterDirectory, known_hosts: Set[str], new_hosts: Set[str]) -> bool:
+    """Reissue the gateways' certificate for `new_hosts`. Return False if it is the admin's own.
+
+    One that qlease has issued names only `known_hosts` and `new_hosts`.
+    """
     try:
         certificate = x509.load_pem_x509_certificates(directory.gateway_key_file.read_bytes())[0]
         key = _load_authority_key(directory)
@@ -44,10 +47,10 @@ def update_gateway_certificate(directory: ClusterDirectory, old_hosts: Set[str],
     except (ValueError, TypeError, InvalidSignature, x509.ExtensionNotFound):
         return False
     else:
-        # After an interrupted call, the certificate already names `new_hosts`.
-        generated_names = [set(map(_encode_host, hosts)) for hosts in (old_hosts, new_hosts)]
-        if certificate.subject != _build_name(GATEWAY_NAME) or names not in generated_names:
+        if certificate.subject != _build_name(GATEWAY_NAME) or names - set(map(_encode_host, known_hosts | new_hosts)):
             return False
+        if names == set(map(_encode_host, new_hosts)):
+            return True
     _issue_gateway_certificate(directory, new_hosts)
     return True
 

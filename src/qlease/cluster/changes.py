@@ -18,7 +18,7 @@ from qlease.cluster.queries import query_leader
 from qlease.model.errors import ConflictError, InvalidInputError, QleaseError, UnavailableError
 from qlease.protocol.catalog_api import ChangeMap, GetMap, GetMapProgress, MapProgress
 from qlease.protocol.cluster_map import ClusterMap, decode_map, encode_map, merge_addresses
-from qlease.protocol.layout import Layout
+from qlease.protocol.layout import Layout, get_role
 from qlease.protocol.layout_changes import derive_next_layout
 from qlease.protocol.versions import MAX_PROTOCOL_VERSION
 
@@ -41,7 +41,9 @@ DEFAULT_WAIT: Final = ChangeWait()
 
 def fetch_map(cluster: ClusterHandle, timeout_s: float = REQUEST_TIMEOUT_S) -> ClusterMap:
     """Return the catalog's map with the addresses of the cluster file, and make it that of `cluster`."""
-    catalog = cluster.layout.list_catalog_replicas()
+    # A restore brings back the replicas that were removed after its backup.
+    removed_names = [name for name in cluster.layout.removed_replicas if get_role(name) == "catalog"]
+    catalog = cluster.layout.list_catalog_replicas() + removed_names
     cluster_map = decode_map(query_leader(cluster.directory, catalog, GetMap(), bytes, timeout_s))
     if cluster_map.version != cluster.config.cluster_map.version:
         # No node reads the cache of a plan, which may be that of a deployment from before its restore.

@@ -14,7 +14,7 @@ from qlease.cluster.checked_records import load_replica_superblock
 from qlease.cluster.config import ClusterConfig, list_peers, list_replicas, read_config, write_config
 from qlease.cluster.credentials import create_secrets, load_credentials
 from qlease.cluster.deployment.inventory import match_host_name, normalize_host_name
-from qlease.cluster.deployment.placement import list_gateway_hosts
+from qlease.cluster.deployment.placement import list_gateway_hosts, list_known_hosts
 from qlease.cluster.directory import (
     ClusterDirectory,
     check_file_access,
@@ -88,7 +88,8 @@ def replace_host(plan_directory: Path, old_host: str, new_host: str) -> tuple[li
     steps = _check_majorities_remain(ClusterHandle(directory), old_host)
     new_config = msgspec.structs.replace(config, addresses=config.addresses | moved)
     old_gateways, new_gateways = list_gateway_hosts(config.cluster_map), list_gateway_hosts(new_config.cluster_map)
-    if old_gateways != new_gateways and not update_gateway_certificate(directory, old_gateways, new_gateways):
+    known_hosts = list_known_hosts(config.cluster_map)
+    if old_gateways != new_gateways and not update_gateway_certificate(directory, known_hosts, new_gateways):
         steps.append(f"{directory.gateway_key_file} is your own and is unchanged; it must be valid for {new_host}")
     inventory_path = directory.path / ANSIBLE_INVENTORY_NAME
     if not inventory_path.exists():

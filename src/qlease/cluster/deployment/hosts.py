@@ -11,7 +11,13 @@ from qlease.cluster.changes import DEFAULT_WAIT, ChangeWait, fetch_map, request_
 from qlease.cluster.config import write_config
 from qlease.cluster.deployment.files import ANSIBLE_INVENTORY_NAME, check_plan_directory
 from qlease.cluster.deployment.inventory import normalize_host_name
-from qlease.cluster.deployment.placement import add_spare_hosts, list_gateway_hosts, vacate_host
+from qlease.cluster.deployment.placement import (
+    add_spare_hosts,
+    forward_removed_replicas,
+    list_gateway_hosts,
+    list_known_hosts,
+    vacate_host,
+)
 from qlease.cluster.directory import write_file_atomically
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.membership import declare_host_lost
@@ -70,7 +76,7 @@ def remove_host(cluster: ClusterHandle, name: str, wait: ChangeWait = DEFAULT_WA
 
 def _update_certificate(cluster: ClusterHandle, current: ClusterMap, desired: ClusterMap) -> list[str]:
     old_hosts, new_hosts = list_gateway_hosts(current), list_gateway_hosts(desired)
-    if old_hosts == new_hosts or update_gateway_certificate(cluster.directory, old_hosts, new_hosts):
+    if update_gateway_certificate(cluster.directory, list_known_hosts(current), new_hosts):
         return []
     return [
         f"{cluster.directory.gateway_key_file} is your own; it must be valid for {host}"
@@ -83,8 +89,11 @@ def _update_plan(
 ) -> list[str]:
     """Write the seed addresses and the inventory, in which `added_hosts` has the hosts by group."""
     config, path = cluster.config, cluster.directory.path / ANSIBLE_INVENTORY_NAME
-    names = {*config.layout.list_node_names(), *(config.layout.origin or config.layout).list_node_names()}
+    layout = config.layout
+    names = {*layout.list_node_names(), *(layout.origin or layout).list_node_names(), *layout.removed_replicas}
     addresses = {name: address for name, address in config.addresses.items() if name in names}
+    if removed_host is not None:
+        addresses |= forward_removed_replicas(config.cluster_map, removed_host)
     write_config(replace(config, addresses=addresses), cluster.directory.cluster_file)
     if not path.exists():
         return [f"{path} is missing; update your own inventory"]

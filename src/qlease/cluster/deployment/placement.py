@@ -8,13 +8,18 @@ from msgspec.structs import replace
 from qlease.cluster.deployment.planner import MAX_PORT
 from qlease.model.errors import ConflictError
 from qlease.protocol.cluster_map import Address, ClusterMap
-from qlease.protocol.layout import get_coordinator, get_role
+from qlease.protocol.layout import get_coordinator, get_group_name, get_role
 
 
 def list_gateway_hosts(cluster_map: ClusterMap) -> set[str]:
     """Return the hosts that have the gateways' certificate, and that it names."""
     hosts = {address.host for name, address in cluster_map.addresses.items() if get_role(name) == "gateway"}
     return hosts | {host for host, coordinator in cluster_map.hosts.items() if coordinator is not None}
+
+
+def list_known_hosts(cluster_map: ClusterMap) -> set[str]:
+    """Return the present hosts, and those that a repair has left but that are not removed yet."""
+    return {address.host for address in cluster_map.addresses.values()}
 
 
 def allocate_address(addresses: Mapping[str, Address], name: str, host: str) -> Address:
@@ -84,3 +89,17 @@ def vacate_host(current: ClusterMap, host: str) -> ClusterMap:
     replicas = [name for name in current.layout.list_replicas() if addresses[name].host == host]
     layout = replace(current.layout.replace_replicas(replicas), spare_count=len(remaining))
     return place_new_nodes(current, replace(current, layout=layout, addresses=addresses, hosts=hosts), {host})
+
+
+def forward_removed_replicas(cluster_map: ClusterMap, host: str) -> dict[str, Address]:
+    """Return an address on its successor's host for each replica that has left the removed `host`.
+
+    A backup from before the removal needs those replicas, which then start there with empty directories.
+    """
+    addresses, forwarded = dict(cluster_map.addresses), {}
+    successors = {(get_group_name(name), get_coordinator(name)): name for name in cluster_map.layout.list_replicas()}
+    for name in cluster_map.layout.removed_replicas:
+        successor = successors.get((get_group_name(name), get_coordinator(name)))
+        if successor is not None and name in addresses and addresses[name].host == host:
+            forwarded[name] = addresses[name] = allocate_address(addresses, name, addresses[successor].host)
+    return forwarded
