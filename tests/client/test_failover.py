@@ -34,6 +34,12 @@ def test_submission_moves_to_the_next_gateway_with_the_same_key(start_gateway, f
     assert second.requests[0].headers["Authorization"] == "Bearer secret"
 
 
+def test_plaintext_connection_that_never_gets_a_response_suggests_tls(start_gateway):
+    gateway = start_gateway(DISCONNECT)
+    with connect(gateway, retry_timeout_s=0.1) as client, pytest.raises(qlease.UnavailableError, match="https://"):
+        client.list_programs()
+
+
 def test_separate_submissions_have_separate_keys(start_gateway):
     gateway = start_gateway(ACCEPTED)
     gateway.user_name = "alice"

@@ -99,6 +99,25 @@ def write_plan(tmp_path, *options, host_count=4):
     return json.loads(run_qlease("cluster", "plan", *arguments, *options).stdout)
 
 
+@pytest.mark.parametrize(
+    ("command", "remedy"),
+    [("cluster down", "restart.yml"), ("cluster restart", "restart.yml"), ("audit", "collect.yml")],
+)
+def test_command_that_needs_a_host_directory_refuses_the_plan(tmp_path, command, remedy):
+    write_plan(tmp_path)
+    assert remedy in run_qlease(*command.split(), "--data-dir", tmp_path / "plan", expected_status=2).stderr
+
+
+def test_status_shows_which_nodes_of_other_hosts_answer(tmp_path):
+    write_plan(tmp_path, "--no-tls")
+    cluster = open_cluster(tmp_path / "plan")
+    with run_host(tmp_path, cluster.config.addresses["relay-0-c0"].host):
+        wait_until(lambda: cluster.query_statistics(["relay-0-c0"]))
+        status = run_qlease("cluster", "status", "--data-dir", tmp_path / "plan").stdout
+    assert re.search(r"relay-0-c0 .* running", status)
+    assert re.search(r"relay-0-c1 .* no answer", status) and re.search(r"catalog-c1 .* no answer", status)
+
+
 def test_init_elects_leaders_without_a_missing_host_only_once(tmp_path):
     hosts, command = (
         list(write_plan(tmp_path)["hosts"]),

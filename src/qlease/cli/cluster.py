@@ -22,6 +22,7 @@ from qlease.cli.cluster_options import (
     WorkersOption,
     build_cluster_options,
     open_handle,
+    open_host_handle,
 )
 from qlease.cli.options import JsonOption
 from qlease.cli.output import print_json, print_table, report_slow_start
@@ -115,7 +116,12 @@ def print_cluster_status(data_directory: DataDirectoryOption, as_json: JsonOptio
         return
     print(f"URLs: {','.join(cluster.urls)}\n")
     is_local = cluster.config.is_local
-    rows = [(node.name, node.host, node.pid or "-", _describe_node(node, is_local), node.crash_count) for node in nodes]
+    unqueried_names = [node.name for node in nodes if not is_local and node.pid is None and node.is_reachable is None]
+    reachable = cluster.find_reachable_nodes(unqueried_names)
+    rows = [
+        (node.name, node.host, node.pid or "-", _describe_node(node, is_local, reachable), node.crash_count)
+        for node in nodes
+    ]
     print_table([("NODE", "HOST", "PID", "STATE", "CRASHES"), *rows])
     if low_disk:
         print(f"\nLow disk: {low_disk}.")
@@ -133,7 +139,7 @@ def print_cluster_status(data_directory: DataDirectoryOption, as_json: JsonOptio
             print(f"\n{node.name} waits: {node.wait_reason}.")
 
 
-def _describe_node(node: "NodeStatus", is_local: bool) -> str:
+def _describe_node(node: "NodeStatus", is_local: bool, reachable_names: set[str]) -> str:
     if node.moved_to is not None:
         return f"moved to {node.moved_to}"
     if node.wait_reason is not None:
@@ -142,8 +148,8 @@ def _describe_node(node: "NodeStatus", is_local: bool) -> str:
         return "cannot write"
     if node.is_leader or node.is_voter:
         return "leader" if node.is_leader else "follower"
-    if node.pid is None and not node.is_reachable:
-        return "down" if is_local else "-"
+    if node.pid is None and not node.is_reachable and node.name not in reachable_names:
+        return "down" if is_local else "no answer"
     return "running" if node.is_voter is None else "not voting"
 
 
@@ -151,19 +157,19 @@ def start_cluster_node(
     name: Annotated[str, typer.Argument(metavar="NAME")], data_directory: DataDirectoryOption
 ) -> None:
     """Start a node that is down, with whatever is in its data directory."""
-    open_handle(data_directory).start_node(name)
+    open_host_handle(data_directory).start_node(name)
 
 
 def stop_cluster_node(
     name: Annotated[str, typer.Argument(metavar="NAME")], data_directory: DataDirectoryOption
 ) -> None:
     """Stop a node until `start-node`."""
-    open_handle(data_directory).stop_node(name)
+    open_host_handle(data_directory).stop_node(name)
 
 
 def stop_local_cluster(data_directory: DataDirectoryOption) -> None:
     """Stop every process of the cluster on this machine. The data stays."""
-    open_handle(data_directory).stop()
+    open_host_handle(data_directory).stop()
 
 
 def register_commands(app: typer.Typer) -> None:

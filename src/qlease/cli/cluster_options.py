@@ -50,6 +50,18 @@ def open_handle(data_directory: Path) -> "ClusterHandle":
     return open_cluster(data_directory)
 
 
+def open_host_handle(data_directory: Path) -> "ClusterHandle":
+    """Like `open_handle`, for a command that starts or stops this machine's nodes. A plan's directory has none."""
+    cluster = open_handle(data_directory)
+    directory = cluster.directory
+    if not cluster.config.is_local and directory.admin_token_file.exists() and not directory.lock_file.exists():
+        raise InvalidInputError(
+            f"{directory.path} is a plan's directory, in which no node runs. Run this command on a host with that "
+            "host's data directory, or restart all hosts with the plan's restart.yml"
+        )
+    return cluster
+
+
 def build_cluster_options(
     testbed: str | None, workers: str | None, settings: list[str] | None, **fields: Any
 ) -> "ClusterOptions":

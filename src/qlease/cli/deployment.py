@@ -48,7 +48,9 @@ def plan_cluster(
     compiler_process_count: CompilersOption = None,
     sampler_process_count: SamplersOption = None,
     settings: SettingsOption = None,
-    base_port: Annotated[int, typer.Option("--base-port", metavar="PORT", help="First port of each host.")] = 7400,
+    base_port: Annotated[
+        int, typer.Option("--base-port", metavar="PORT", help="First port of each host, from 1024 to 16383.")
+    ] = 7400,
     use_tls: Annotated[bool, typer.Option("--tls/--no-tls", help="Encrypt node and client traffic.")] = True,
     as_json: JsonOption = False,
 ) -> None:

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from qlease.cli.cluster_options import DataDirectoryOption, open_handle
+from qlease.cli.cluster_options import DataDirectoryOption, open_handle, open_host_handle
 from qlease.cli.options import JsonOption
 from qlease.cli.output import print_json, print_table
 from qlease.model.errors import ConflictError, InvalidInputError, QleaseError
@@ -44,7 +44,7 @@ def restart_cluster_nodes(
     """Restart this machine's nodes, one coordinator at a time, while the cluster keeps serving."""
     from qlease.cluster.maintenance import restart_cluster
 
-    cluster = open_handle(data_directory)
+    cluster = open_host_handle(data_directory)
     restart_cluster(cluster, timeout_s, lambda names: print(f"Restarting {', '.join(names)}", flush=True))
 
 
@@ -151,7 +151,8 @@ def _print_verdict(report: "DoctorReport") -> None:
         print(f"Workloads: {format_goodputs(report.goodput_by_workload)}.")
     for warning in report.warnings:
         print(f"Warning: {warning}")
-    print(f"The declared pair lifetime {'can' if report.can_meet_lifetime else 'cannot'} be met.")
+    if report.routes is not None:
+        print(f"The declared pair lifetime {'can' if report.can_meet_lifetime else 'cannot'} be met.")
 
 
 def _format_latency(latency: "Latency | None") -> str:

@@ -159,6 +159,13 @@ class ClusterHandle:
         requests = dict.fromkeys(names, GetNodeStatistics())
         return query_nodes(self.directory, requests, NodeStatistics, timeout_s, PROBE_PREFIX)
 
+    def find_reachable_nodes(self, names: Collection[str], timeout_s: float = QUERY_TIMEOUT_S) -> set[str]:
+        """Return those nodes in `names` that answer one of two queries."""
+        reachable = set(self.query_statistics(names, timeout_s)) if names else set()
+        if unanswered := [name for name in names if name not in reachable]:
+            reachable.update(self.query_statistics(unanswered, timeout_s))
+        return reachable
+
     def list_nodes(self) -> list[NodeStatus]:
         """Return every node. In a stopped cluster, no node has a `pid`."""
         processes = {}

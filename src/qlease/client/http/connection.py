@@ -158,7 +158,10 @@ class Connection:
                 if self._may_be_compiling(url, retried):
                     limit_s = self._compilation_timeout_s
             except httpx.TransportError as error:
-                retried.record_failure(url, str(error), may_have_applied=True)
+                # A TLS listener closes a plaintext connection without a response.
+                may_need_tls = url.startswith("http:") and not self._has_connected
+                hint = " If the cluster uses TLS, the URL must start with https://" if may_need_tls else ""
+                retried.record_failure(url, f"{error}{hint}", may_have_applied=True)
             except QleaseError as error:
                 if is_deletion and retried.may_have_applied and isinstance(error, NotFoundError):
                     return httpx.Response(httpx.codes.NO_CONTENT, request=request)

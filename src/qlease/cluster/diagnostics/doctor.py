@@ -50,9 +50,7 @@ class DoctorReport(msgspec.Struct, frozen=True):
 
 def examine_cluster(cluster: ClusterHandle) -> DoctorReport:
     names = list_node_names(cluster.layout)
-    reachable = set(cluster.query_statistics(names, PING_TIMEOUT_S))
-    if unanswered := [name for name in names if name not in reachable]:
-        reachable.update(cluster.query_statistics(unanswered, PING_TIMEOUT_S))
+    reachable = cluster.find_reachable_nodes(names, PING_TIMEOUT_S)
     chosen_names = _choose_nodes(cluster.config, reachable)
     measurements = collect_measurements(cluster.layout, chosen_names, partial(_measure_hosts, cluster))
     silent_names = [name for name in names if name not in reachable]
@@ -112,7 +110,10 @@ def assess_measurements(
     warnings = _check_replicas(layout, measurements) + _check_priorities(layout, measurements)
     timings = derive_worker_timings(layout, measurements)
     if not timings:
-        problems.append("no worker measured a round trip to a relay")
+        problems.append(
+            "no worker measured a round trip to a relay. "
+            "After an installation, the workers first compile the devices, which can take a few minutes"
+        )
         return DoctorReport(False, None, None, None, None, None, problems, warnings, measurements)
     worst = min(timings.values(), key=lambda timing: timing.budget_ms - timing.latency_ms)
     routes, late_names = survey_routes(layout, timings, connectivity.down_links), _list_late_workers(timings)

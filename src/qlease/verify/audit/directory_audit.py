@@ -89,6 +89,8 @@ def audit_cluster(
     """
     cluster = open_cluster(data_directory)
     check_seal(cluster.config, cluster.directory.cluster_file, cluster.directory)
+    if not cluster.config.is_local and not cluster.directory.nodes.exists():
+        raise InvalidInputError(f"{cluster.data_directory} has no node's data; run the plan's collect.yml first")
     all_shards = range(cluster.layout.shard_count)
     if unknown_shards := [shard for shard in shards if shard not in all_shards]:
         raise InvalidInputError(f"shard {unknown_shards[0]} does not exist; the shards are 0 to {all_shards[-1]}")
