@@ -50,4 +50,21 @@ and 61,581 and 61,152 under a flood, in which light users' median turnaround was
 1,270 fault seeds from 5,000,000,000 found no violation in the final design, nor did one chaos run on real processes. On `reference`, whose leader still schedules,
 the leader's CPU time rose by 2 to 4% in four side-by-side runs.
 
-The figures are in [the manual](../docs/regional-scheduling.md#capacity). One process ran all schedulers, so their caches competed, and the larger testbed's figures are the more pessimistic.
+## Capacity on modelled hosts
+
+`python benchmarks/catalog_load.py --slowdown 2.5 --rate R` runs the real catalog and schedulers on modelled one-core hosts, with modelled shards and gateways, and the programs of `service`.
+The other sizes are `--processors 512 --workers 31 --shards 19` and `--processors 2048 --workers 111 --shards 72`. These are single runs on a busy AMD EPYC machine.
+
+| Processors; schedulers | Offered, programs/s | Completed | Busy: schedulers; catalog's leader | Admission: median; p99, ms |
+|---|---|---|---|---|
+| 1,024; in the leader | 180 | 189 | 93% | 78; 426 |
+| 512; 6 | 500 | 488 | 37-46%; 43% | 83; 192 |
+| 1,024; 11 | 1,000 | 973 | 39-55%; 53% | 94; 295 |
+| 2,048; 22 | 2,000 | 1,998 | 42-85%; 72% | 128; 434 |
+| 512; 6 | 760 | 727 | 58-73%; 48% | 91; 246 |
+| 1,024; 11 | 1,400 | 1,352 | 68-99%; 60% | 165; 1,163 |
+| 1,024; 11 | 3,000 | 1,140 | 100%; 62% | 428; 8,539 |
+
+Only the last run refused more than 1%. The catalog's leader is the next limit: each region costs it 30 to 40 frames/s, and it still polls every shard.
+
+One process ran all schedulers, so their caches competed, and the larger testbed's figures are the more pessimistic.
