@@ -48,6 +48,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [What remains of an operation's CPU time](remaining-cpu-time.md)
 - [Followers that do not join, and batching that follows the load](ledger-deltas.md)
 - [CPU time of the ledger replicas](ledger-cpu.md)
+- [The cost of a shard's leader on a small host](leader-cost.md)
 - [Ledger memory grew at peak load](ledger-memory-growth.md)
 - [Final states that clients can read](commit-times.md)
 - [Final states within a second on slow hosts](finality.md)
@@ -121,10 +122,12 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [Explanations, sweeps and the Qiskit adapter](researcher-tools.md)
 - [Output directories only gain files](output-directories.md)
 - [Dashboards on many gateways](aggregators.md)
+- [One request for a dashboard's refresh](dashboard-refresh.md)
 
 ## Processes and deployment
 
 - [Planning a deployment](deployment-layout.md)
+- [Trials of a changing deployment](deployment-trials.md)
 - [Immutable testbed versions](testbed-versions.md)
 - [Starting and stopping node processes](process-supervision.md)
 - [Running without real-time priority](unprivileged-scheduling.md)
@@ -144,7 +147,10 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [An executor that needs more than its core](executor-overload.md)
 - [One-core hosts in the simulator](simulated-hosts.md)
 - [Scaling to a thousand one-core machines](scaling.md)
+- [`service` on 400 hosts](service-at-scale.md)
 - [The cost per program outside the devices](cost-per-program.md)
+- [The wait of a small program on an idle cluster](idle-wait.md)
+- [The speed of the virtual clock](virtual-clock.md)
 - [What the fixes of 0.6.0 cost](cost-of-correctness-fixes.md)
 - [Benchmark workloads and their bound](benchmark-workloads.md)
 - [Waits, `service`, and a load generator in several processes](service-workload.md)
