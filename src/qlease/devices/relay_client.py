@@ -11,6 +11,7 @@ from qlease.devices.relay_loss import LOSS_WINDOW_NS, LossMonitor
 from qlease.devices.relay_paths import PathMonitor
 from qlease.devices.timeline import Timeline
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.compression import compress_bytes, decompress_frame
 from qlease.protocol.forwarding import RelayInput
 from qlease.protocol.layout import Layout
 from qlease.protocol.node import Environment, Kind, encode_payload
@@ -27,6 +28,8 @@ PATH_KEEPALIVE_INTERVAL_NS = 10 * SECOND
 PEER_KEEPALIVE_HOLD_NS = 50 * MILLISECOND
 # A batch that this many later ones of its sender have overtaken counts as lost.
 SEQUENCE_WINDOW = 1024
+# Rows cross the network four times, and this level leaves a fifth of their bytes; see journal/leader-cost.md.
+COMPRESSION_LEVEL = -1
 
 
 class _Output(msgspec.Struct, array_like=True, gc=False):
@@ -77,7 +80,10 @@ class RelayClient:
         """Send `MESSAGE` records by their workers. The relays may hold them for `hold_ns`."""
         self._sequence += 1
         self._paths.record_use(rows, self._timeline.now_ns)
-        batches = {worker: self._build_batch(worker, self._sequence, content) for worker, content in rows.items()}
+        batches = {
+            worker: self._build_batch(worker, self._sequence, compress_bytes(content, COMPRESSION_LEVEL))
+            for worker, content in rows.items()
+        }
         self._send_to_peers(batches, self._paths.detoured_peers, hold_ns)
 
     def handle_output(self, relay: str, payload: bytes, receive_rows: Callable[[bytes], None]) -> None:
@@ -91,7 +97,7 @@ class RelayClient:
             if batch.sequence:
                 self._paths.record_use([batch.sender], now_ns)
                 if self._accept_sequence(batch):
-                    receive_rows(batch.rows)
+                    receive_rows(decompress_frame(batch.rows))
             elif batch.incarnation == self._incarnation:
                 self._unanswered_since_ns.pop(relay, None)
                 # One sample per round trip, so that the pings that have waited for the same stall count once.
@@ -101,8 +107,11 @@ class RelayClient:
 
     def open_paths(self, workers: Iterable[int]) -> None:
         """Have the relays connect to `workers` now, so that no correction waits for a handshake."""
-        self._paths.record_use(workers := {self._worker, *workers}, self._timeline.now_ns)
-        self._send_empty_batches(self._selected, workers)
+        workers = {self._worker, *workers}
+        # Keepalives keep the paths to the present peers open.
+        if new_peers := [worker for worker in workers if not self._paths.is_used(worker)]:
+            self._send_empty_batches(self._selected, new_peers)
+        self._paths.record_use(workers, self._timeline.now_ns)
 
     def is_cut_off(self, since_ns: int, needs_majority: bool) -> bool:
         """Return whether every relay, or half of them, has left a ping from before `since_ns` unanswered."""

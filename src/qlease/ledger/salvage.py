@@ -225,7 +225,7 @@ def _count_expired_pairs(row: Row) -> int:
 
 
 def _count_events(status: ProgramStatus) -> dict[str, int]:
-    """Like `Program.count_events`. The record store lacks the reservations that committed nothing."""
+    """Like `add_events`. The record store lacks the reservations that committed nothing."""
     counters = {
         "operations": status.acknowledged_operation_count,
         "remote_operations": status.acknowledged_remote_operation_count,

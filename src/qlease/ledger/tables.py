@@ -1,7 +1,10 @@
 """Tables of int64: appended row by row, stored column by column."""
 
 from collections.abc import Collection
-from struct import Struct
+from functools import cache
+from itertools import groupby
+from operator import or_
+from struct import Struct, pack
 
 import numpy as np
 import zstandard
@@ -98,30 +101,43 @@ def pack_columns(columns: Table, unordered_indices: Collection[int] = (), time_i
     The columns at `unordered_indices`, whose neighboring values are unrelated, have offsets from their minimum instead.
     """
     column_count, row_count = columns.shape
-    values, bases = np.zeros(columns.shape, "<i8"), np.zeros(column_count, "<i8")
-    is_unordered = np.array([index in unordered_indices for index in range(column_count)])
+    values, bases = np.zeros(columns.shape, "<i8"), [0] * column_count
     if row_count:
-        bases[:] = np.where(is_unordered, columns.min(axis=1), columns[:, 0])
-        values[is_unordered] = columns[is_unordered] - bases[is_unordered, None]
-        ordered = columns[~is_unordered]
-        differences = ordered[:, 1:] - ordered[:, :-1]
-        values[~is_unordered, 1:] = (differences << 1) ^ (differences >> 63)
+        bases, minima = columns[:, 0].tolist(), columns.min(axis=1).tolist() if unordered_indices else []
+        for is_unordered, start, stop in _group_columns(column_count, tuple(unordered_indices)):
+            if is_unordered:
+                bases[start:stop] = minima[start:stop]
+                np.subtract(columns[start:stop], np.array(minima[start:stop])[:, None], out=values[start:stop])
+            else:
+                differences = columns[start:stop, 1:] - columns[start:stop, :-1]
+                np.bitwise_xor(differences << 1, differences >> 63, out=values[start:stop, 1:])
     maxima = values.view(np.uint64).max(axis=1, initial=0).tolist()
-    flags, is_compressed = np.uint8(_IS_UNORDERED) * is_unordered, row_count >= _MIN_COMPRESSED_ROW_COUNT
+    flags = [_IS_UNORDERED * (index in unordered_indices) for index in range(column_count)]
+    is_compressed = row_count >= _MIN_COMPRESSED_ROW_COUNT
     for index in (index for index in time_indices if is_compressed and 256 <= maxima[index] < 1 << 56):
         values[index] += values[index] // _TIME_RADIX * (256 - _TIME_RADIX)
         maxima[index] += maxima[index] // _TIME_RADIX * (256 - _TIME_RADIX)
         flags[index] |= _IS_TIME
-    widths = np.array([(value.bit_length() + 7) // 8 for value in maxima], np.uint8)
-    planes = _view_planes(values)[_mark_planes(widths)]
+    widths, all_planes = [(value.bit_length() + 7) // 8 for value in maxima], _view_planes(values)
+    planes = b"".join([all_planes[index, :width].tobytes() for index, width in enumerate(widths)])
     header = _PACKED_HEADER.pack(_HAS_BASES | _IS_COMPRESSED * is_compressed | column_count, row_count)
-    content = _compress_planes(planes) if is_compressed else planes.tobytes()
-    return b"".join((header, (widths | flags).tobytes(), bases.tobytes(), content))
+    content = _compress_planes(planes, row_count) if is_compressed else planes
+    return b"".join((header, bytes(map(or_, widths, flags)), pack(f"<{column_count}q", *bases), content))
 
 
-def _compress_planes(planes: NDArray[np.uint8]) -> bytes:
-    stream = zstandard.ZstdCompressor(compression_params=_COMPRESSION).compressobj(planes.size)
-    blocks = [stream.compress(plane.tobytes()) + stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK) for plane in planes]
+@cache
+def _group_columns(column_count: int, unordered_indices: tuple[int, ...]) -> list[tuple[bool, int, int]]:
+    """Return each range of consecutive columns that are all unordered or all ordered, after a flag for the former."""
+    groups = ((flag, list(indices)) for flag, indices in groupby(range(column_count), unordered_indices.__contains__))
+    return [(is_unordered, indices[0], indices[-1] + 1) for is_unordered, indices in groups]
+
+
+def _compress_planes(planes: bytes, plane_size: int) -> bytes:
+    stream = zstandard.ZstdCompressor(compression_params=_COMPRESSION).compressobj(len(planes))
+    blocks = [
+        stream.compress(planes[start : start + plane_size]) + stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)
+        for start in range(0, len(planes), plane_size)
+    ]
     return b"".join([*blocks, stream.flush()])
 
 

@@ -171,7 +171,13 @@ class Leader:
             is_transfer_active |= progress.transfer is not None and progress.transfer.source.snapshot is not None
         self._snapshotter.is_transfer_active = is_transfer_active
         self._due_ns = max(due_ns, now_ns)
-        return min(due_ns, self._snapshot_ns or NEVER, self._succession_deadline_ns)
+        return self._get_next_due_ns()
+
+    def replicate_if_due(self, now_ns: int) -> int:
+        """Like `replicate`, if no reply has arrived since that ran. Only a proposal can then make it due sooner."""
+        if self._has_batch():
+            self._due_ns = min(self._due_ns, max(self._batch_ns, now_ns))
+        return self.replicate(now_ns) if now_ns >= self._due_ns else self._get_next_due_ns()
 
     def end_batch_interval(self, now_ns: int) -> None:
         self._batch_ns = min(self._batch_ns, now_ns)
@@ -230,6 +236,9 @@ class Leader:
         if now_ns >= self._succession_deadline_ns:
             self._successor, self._succession_deadline_ns = None, NEVER
         return False
+
+    def _get_next_due_ns(self) -> int:
+        return min(self._due_ns, self._snapshot_ns or NEVER, self._succession_deadline_ns)
 
     def _is_changing_members(self) -> bool:
         membership = self._member.membership

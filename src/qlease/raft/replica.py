@@ -236,7 +236,7 @@ class Replica(Member):
             due_ns = min(due_ns, self._advance_election(now_ns))
             if self.leader == self.name:
                 # The followers store the first entry while this replica applies its backlog.
-                return min(now_ns, self.flush())
+                return min(now_ns, self._send_and_write(Leader.replicate))
         elif self._leader.deltas is None and self.delta_state_machine is not None and self.peers:
             self._leader.deltas = (
                 None if self._snapshotter.is_installing else DeltaSender(self, self.delta_state_machine)
@@ -259,14 +259,17 @@ class Replica(Member):
         if self.applied_index <= self.log.durable_index:
             self._advance_snapshot(now_ns)
             self.storage.records.write(now_ns)
-        self._due_ns = min(due_ns, self.flush())
+        self._due_ns = min(due_ns, self._send_and_write(Leader.replicate))
         return self._due_ns
 
     def flush(self) -> int:
         """Send what has become due since `advance`, and return the time at which more will be."""
+        return self._send_and_write(Leader.replicate_if_due)
+
+    def _send_and_write(self, replicate: Callable[[Leader, int], int]) -> int:
         self.storage.check_health()
         now_ns = self.environment.read_clock()
-        due_ns = self._leader.replicate(now_ns) if self._leader else NEVER
+        due_ns = replicate(self._leader, now_ns) if self._leader else NEVER
         self.log.write()
         return min(due_ns, self._repairer.advance(now_ns), now_ns + self.election_timeout_ns)
 

@@ -137,13 +137,15 @@ class HeraldRecovery:
             for run in reversed(program.runs.values()):
                 if (revoked_us := run.revoked_us or now_us) < now_us - _QUERY_DURATION_FACTOR * self._sweep_us:
                     break
+                if not run.open_workers:
+                    continue
                 if revoked_us < now_us - QUERY_LEAD_NS // 1000:
                     late_workers.update(
                         index
                         for index in run.open_workers
                         if self._incarnations.get(index, (0, now_us))[1] >= run.started_us
                     )
-                if run.started_us < before_us:
+                if lagging_workers and run.started_us < before_us:
                     late_workers.update(lagging_workers.intersection(run.open_workers))
         return late_workers & {
             item for layout in self.layouts for item in (layout.controller, *layout.regional_controllers)

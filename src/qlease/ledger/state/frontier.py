@@ -44,7 +44,8 @@ class _PendingValues:
         self._merge = merge
 
     def remove_run(self, run: int) -> None:
-        self.rows = self.rows[self.rows[:, 0] >> NUMBER_BITS != run]
+        if len(self.rows):
+            self.rows = self.rows.compress(self.rows[:, 0] >> NUMBER_BITS != run, axis=0)
 
     def take_values(self, committed_ids: Table, new_rows: list[bytes], live_runs: Table) -> Table:
         """Move `new_rows` into the table, then remove and return the values of the ascending `committed_ids`."""
@@ -92,7 +93,7 @@ class Frontier:
 
     def remove_run(self, run: int) -> None:
         del self._programs[run]
-        self._waiting = self._waiting[self._waiting[:, 0] >> NUMBER_BITS != run]
+        self._waiting = self._waiting.compress(self._waiting[:, 0] >> NUMBER_BITS != run, axis=0)
         self._frames.remove_run(run)
         self._declared_times.remove_run(run)
         self._end_times.remove_run(run)

@@ -63,6 +63,8 @@ class History:
 
     def compute_log_fidelity(self) -> float:
         """Return the logarithm of the product of all remote operations' fidelities."""
+        if not self._tail.remotes:
+            return self._tail.stored_log_fidelity
         hops = self._read_hops(len(self._tail.hops) // HOP_ROW.size, False)
         return self._add_log_fidelities(read_columns(self._tail.remotes, REMOTE_ROW), hops)
 

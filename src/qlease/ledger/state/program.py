@@ -1,7 +1,9 @@
 """The life cycle of one program in a shard: its runs, leases and final state."""
 
 import math
-from itertools import chain, pairwise
+from collections import Counter
+from collections.abc import Collection
+from itertools import chain, pairwise, zip_longest
 
 import msgspec
 
@@ -215,27 +217,16 @@ class Program:
         self.history.store_results()
         self.record.state, self.record.finished_us = state, now_us
 
-    def count_events(self) -> dict[str, int]:
-        """Return this program's share of `ShardStatus.counters`."""
-        record, outcomes = self.record, self.record.outcome_counts
-        expired_count = outcomes[Outcome.TIMEOUT] + outcomes[Outcome.TOO_OLD]
-        counters = {
-            "operations": record.progress.committed_count,
-            "remote_operations": record.remote_count,
-            "reservations": record.reservation_count,
-            "rollbacks": record.rollback_count,
-            "pairs_heralded": self.count_heralded_pairs(),
-            "pairs_consumed": outcomes[Outcome.CONSUMED],
-            "pairs_expired": expired_count,
-            "pairs_discarded": sum(outcomes) - outcomes[Outcome.CONSUMED] - expired_count,
-        }
-        deadline_s, finished_us = self.compiled.demand.deadline_s, record.operations_finished_us
-        if record.finished_us is not None:
-            counters[f"programs_{record.state}"] = 1
-            if deadline_s is not None and record.state != "cancelled":
-                is_met = finished_us is not None and finished_us - record.submitted_us <= deadline_s * 1e6
-                counters["deadlines_met" if is_met else "deadlines_missed"] = 1
-        return counters
+    def list_final_events(self) -> list[str]:
+        """Return the `ShardStatus.counters` to which this program's final state adds 1."""
+        record, deadline_s = self.record, self.compiled.demand.deadline_s
+        if record.finished_us is None:
+            return []
+        if deadline_s is None or record.state == "cancelled":
+            return [f"programs_{record.state}"]
+        finished_us = record.operations_finished_us
+        is_met = finished_us is not None and finished_us - record.submitted_us <= deadline_s * 1e6
+        return [f"programs_{record.state}", "deadlines_met" if is_met else "deadlines_missed"]
 
     def build_status(self, include_counts: bool = True) -> ProgramStatus:
         record, program, points = self.record, self.compiled, self.compiled.circuit.points
@@ -311,6 +302,27 @@ class Program:
             return sorted(layout.list_run_workers(processors))
         workers, hops = {layout.processor_workers[processor] for processor in processors}, _list_hops(placement)
         return sorted(workers.union(layout.link_workers[self._testbed.list_route_links(hop)[0]] for hop in hops))
+
+
+def add_events(counters: dict[str, int], programs: Collection[Program]) -> dict[str, int]:
+    """Return `counters` plus the share of `programs` in `ShardStatus.counters`."""
+    totals, records = counters.copy(), [program.record for program in programs]
+    if not records:
+        return totals
+    outcomes = list(map(sum, zip_longest(*(record.outcome_counts for record in records), fillvalue=0)))
+    expired_count = outcomes[Outcome.TIMEOUT] + outcomes[Outcome.TOO_OLD]
+    counts = {
+        "operations": sum(record.progress.committed_count for record in records),
+        "remote_operations": sum(record.remote_count for record in records),
+        "reservations": sum(record.reservation_count for record in records),
+        "rollbacks": sum(record.rollback_count for record in records),
+        "pairs_heralded": sum(map(Program.count_heralded_pairs, programs)),
+        "pairs_consumed": outcomes[Outcome.CONSUMED],
+        "pairs_expired": expired_count,
+        "pairs_discarded": sum(outcomes) - outcomes[Outcome.CONSUMED] - expired_count,
+        **Counter(chain.from_iterable(map(Program.list_final_events, programs))),
+    }
+    return totals | {name: totals.get(name, 0) + count for name, count in counts.items()}
 
 
 def _list_hops(placement: Placement) -> set[tuple[int, int]]:

@@ -1,12 +1,11 @@
 """The programs that a shard holds in memory, from their upload until they are closed or deleted."""
 
-from collections.abc import Iterable
 from operator import attrgetter
 
 from qlease.ledger.state import access, commands, losses
 from qlease.ledger.state.joining import ReportJoiner
 from qlease.ledger.state.layouts import ShardLayouts
-from qlease.ledger.state.program import Program
+from qlease.ledger.state.program import Program, add_events
 from qlease.ledger.state.records import HistoryRecord, LiveProgramRecord, ProgressRecord, RowWrite, ShardRecord
 from qlease.ledger.stored.blob_store import PROGRAM_BLOB, BlobStore, Upload, is_migrated
 from qlease.ledger.stored.programs import ClosedProgram, ProgramStore
@@ -50,7 +49,7 @@ class ProgramRegistry:
                 joiner.add_run(run, program)
 
     def count_events(self) -> dict[str, int]:
-        return _add_events(self._record.counters, self.programs.values())
+        return add_events(self._record.counters, self.programs.values())
 
     def find_move_error(self, program_id: str) -> QleaseError | None:
         """Return an error if a later shard owns `program_id`. The caller has ruled out a closed program or tombstone.
@@ -262,7 +261,7 @@ class ProgramRegistry:
 
     def _remove_program(self, program: Program) -> None:
         record, program_id = self._record, program.record.program_id
-        record.counters = _add_events(record.counters, [program])
+        record.counters = add_events(record.counters, [program])
         del self.programs[program_id], record.programs[program_id]
         record.program_bytes.pop(program_id, None)
         self._blobs.release_program(program_id, program.packed.blob)
@@ -274,11 +273,3 @@ class ProgramRegistry:
         record = self._record
         record.closed_count += 1
         record.recently_closed = [*record.recently_closed[1 - REMEMBERED_CLOSED_COUNT :], program_id]
-
-
-def _add_events(counters: dict[str, int], programs: Iterable[Program]) -> dict[str, int]:
-    totals = counters.copy()
-    for program in programs:
-        for name, count in program.count_events().items():
-            totals[name] = totals.get(name, 0) + count
-    return totals

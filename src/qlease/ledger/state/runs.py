@@ -79,13 +79,14 @@ class RunController:
 
     def is_deferred(self, program: Program) -> bool:
         """Return whether `program` has no run, although it is placed and all of its workers are present."""
-        is_waiting = program.record.run is None and program.is_executing and bool(program.workers)
+        if program.record.run is not None or not program.is_executing or not program.workers:
+            return False
         # An added shard has no run numbers of its own until it has committed the map, and may lack its testbed.
         has_devices = (
             self._shard < self._layout.shard_count
             and self._layout.device_version == self._layouts.history.device_version
         )
-        return is_waiting and has_devices and all(map(self.get_incarnation, program.workers))
+        return has_devices and all(map(self.get_incarnation, program.workers))
 
     def begin_generation(self) -> None:
         """Revoke every run. Each worker starts again with the new layout, and its programs resume once all have."""
@@ -276,7 +277,7 @@ class RunController:
                     self._compute_window(program, user_run_counts)
                 ):
                     self._extended_runs.add(run)
-            if page_budget:
+            if page_budget and (record.history.results or record.history.pairs):
                 page_budget -= program.history.store_full_pages(is_final=is_format4 and not program.is_executing)
             self._registry.store_if_closed(program, now_us)
         self._start_deferred_runs()

@@ -105,7 +105,7 @@ class PeerProgress:
             self._send_append([], now_ns)
         silence_ns = now_ns - self.contact_ns
         if self.transfer is None:
-            if self._needs_transfer() and silence_ns < member.election_timeout_ns:
+            if self._needs_transfer(now_ns) and silence_ns < member.election_timeout_ns:
                 source = TransferSource(member, self._snapshotter, max(self.applied_index, self._transferred_index))
                 self.transfer = TransferSender(member, source, self.peer, self.incarnation)
         elif silence_ns > 100 * member.election_timeout_ns:
@@ -116,11 +116,15 @@ class PeerProgress:
             else min(self._heartbeat_ns, self.transfer.advance(now_ns, pause_ns))
         )
 
-    def _needs_transfer(self) -> bool:
+    def _needs_transfer(self, now_ns: int) -> bool:
         if self._sent_index < self._member.log.base.index:
             return True
-        # Before the first match, `applied_index` may be unknown.
-        return self.match_index > 0 and self._snapshotter.is_replay_too_slow(self.applied_index)
+        # Before the first match, `applied_index` may be unknown. The lag is estimated once per append, not per step.
+        return (
+            self.match_index > 0
+            and self._append_ns == now_ns
+            and self._snapshotter.is_replay_too_slow(self.applied_index)
+        )
 
     def _rewind(self, index: int, now_ns: int) -> None:
         self._generation += 1
