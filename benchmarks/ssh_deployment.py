@@ -147,6 +147,8 @@ def run_scenario(session):
 
 
 def main():
+    if len(sys.argv) < 3:
+        sys.exit(__doc__)
     wheel_directory, root = (Path(argument).resolve() for argument in sys.argv[1:3])
     if sys.argv[3:] != ["--isolated"]:
         os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv, "--isolated"])

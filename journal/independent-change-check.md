@@ -1,6 +1,6 @@
 # An independent check of changes to a running cluster
 
-The checker wrote none of the code for membership, repair, the cluster map, upgrades, testbed versions, the archive, quotas or failover.
+The model that made this check wrote none of the code for membership, repair, the cluster map, upgrades, testbed versions, the archive, quotas or failover.
 It listed what the manual promises of them, recorded clients, and compared the two. Everything ran on three shared cores, so the durations here are no benchmarks.
 
 ## Findings

@@ -1,6 +1,6 @@
 # An independent check of start-up, backup and forced recovery
 
-A tester who wrote none of [the design](recovery.md) ran it on real processes: four shared and overloaded cores, fsync on, `time_scale` 1. Each scenario ran once.
+A model that wrote none of [the design](recovery.md) ran it on real processes: four shared and overloaded cores, fsync on, `time_scale` 1. Each scenario ran once.
 
 ## Promises and records
 

@@ -1,6 +1,6 @@
 # An independent check of regions
 
-Someone who wrote none of [the regions](regions.md) read their code, and tried to break each promise with them. No run gave a wrong answer, used a pair twice or late, or lost a result.
+A model that wrote none of [the regions](regions.md) read their code, and tried to break each promise with them. No run gave a wrong answer, used a pair twice or late, or lost a result.
 
 ## Findings
 

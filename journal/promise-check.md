@@ -3,7 +3,7 @@
 ## Problem
 
 The audit, the simulator and the chaos tool share code and assumptions with the system, and all had run on one machine.
-One machine cannot drop unsynced writes, and its processes share a monotonic clock. This check was written by someone who
+One machine cannot drop unsynced writes, and its processes share a monotonic clock. This check was written by a model that
 wrote none of the system. `tests/promises/` uses only the HTTP API; it imports `qlease` only to start pytest's cluster.
 
 ```sh

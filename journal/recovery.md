@@ -79,7 +79,7 @@ Of the forced recoveries, 5,300 served every intact command, and the others kept
 | 14 of 1,500 seeds, after that | A repeated `force-recovery` took a leader that was still sending its first log for none, and restarted the transfer. And one reordered chunk cost a transfer a resend timeout, so it could be slower than the load |
 | 1 of 5,000 seeds | A damaged disk showed that index 137 was committed, and only its quarantined frames showed the term. A deposed leader's longer log passed as complete. The bound on the term now includes every stored entry up to the commit index |
 | 1 of 5,000 seeds | The restored copy of a group that had never had a leader was still blank |
-| 11 of 5,000 seeds | Mistakes of the test: it did not count a member that had never joined as an empty disk, took a salvaged disk for an empty one, and expected a lost row to stay lost after a restore. A reviewer found my first two corrections weaker than the test had been, so I replaced them |
+| 11 of 5,000 seeds | Mistakes of the test: it did not count a member that had never joined as an empty disk, took a salvaged disk for an empty one, and expected a lost row to stay lost after a restore. Another model found my first two corrections weaker than the test had been, so I replaced them |
 | A scripted test | A forced recovery took a blank replica's first entry for the survivor's log, and then dropped it |
 | A test on real processes | An erased replica did not campaign, and so never delivered its vote. The simulation now marks groups as a deployment does |
 

@@ -1,6 +1,6 @@
 # One lost correction failed a program on a testbed with long-lived pairs
 
-**Found by** a developer, following the observation that a shard's stall timeout can exceed the catalog's. With `pair_lifetime_ms = 100000`, 0.1 s of lost relay messages failed a program after 61 s and no rollback.
+**Found by** following the observation that a shard's stall timeout can exceed the catalog's. With `pair_lifetime_ms = 100000`, 0.1 s of lost relay messages failed a program after 61 s and no rollback.
 
 **Cause.** A worker notices a lost correction when the pair expires. A shard notices a stalled run after about eight lifetimes. The catalog's `unavailable_timeout_s` came first.
 
