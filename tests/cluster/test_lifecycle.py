@@ -80,7 +80,7 @@ def test_start_succeeds_without_the_nodes_that_keep_crashing_unless_it_needs_the
     run_qlease(*command, "--testbed", tmp_path / "testbed.toml", "--coordinators", 3, "--workers", 2, "--shards", 1)
     with open_cluster(tmp_path / "data") as cluster:
         program_id = run_circuit(cluster)
-    for name in (broken_names := ["ledger-0-c0", "gateway-0-c0", "relay-0-c1"]):
+    for name in (broken_names := ["ledger-0-c0", "gateway-0-c0", "relay-0-c1", "worker-0"]):
         cluster.directory.get_log_file(name).unlink()
         cluster.directory.get_log_file(name).mkdir()
     warnings = run_qlease(*command).stderr

@@ -11,6 +11,7 @@ from qlease.ledger.state.machine import LedgerState
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.node import Kind
 from qlease.raft import messages
+from qlease.raft.replication.deltas import DELTA_INTERVAL_NS
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import create_cluster, submit_mirror_program
 
@@ -43,6 +44,7 @@ def test_adopted_state_equals_the_replayed_one(monkeypatch, policy, loss_share):
 
     def record_delta(state, data):
         adopt_delta(state, data)
+        adoption_times_ns.append(cluster.time_ns - start_ns)
         index = cluster.simulator.get_node(ADOPTER).replica.applied_index
         adopted_snapshots[index] = hash(b"".join(state.create_snapshot()))
 
@@ -50,6 +52,7 @@ def test_adopted_state_equals_the_replayed_one(monkeypatch, policy, loss_share):
         return None if is_delta(payload) and (destination == REPLAYER or random.random() < loss_share) else payload
 
     adopted_snapshots, auditor = {}, SimulatedAuditor(cluster)
+    adoption_times_ns, start_ns = [], cluster.time_ns
     monkeypatch.setattr(LedgerState, "finish_entry", record_entry)
     monkeypatch.setattr(LedgerState, "adopt_delta", record_delta)
     cluster.simulator.interceptor = drop_deltas
@@ -66,6 +69,7 @@ def test_adopted_state_equals_the_replayed_one(monkeypatch, policy, loss_share):
     assert list_rows(cluster, ADOPTER) == list_rows(cluster, REPLAYER) != []
     adopter, replayer = (entry_counts[cluster.simulator.get_node(name).state] for name in (ADOPTER, REPLAYER))
     assert replayer and adopter <= replayer * (0.9 if loss_share else 0)
+    assert loss_share or adoption_times_ns[0] < 3 * DELTA_INTERVAL_NS
     assert auditor.audit_after_recovery().violations == []
 
 
