@@ -17,9 +17,9 @@ MIN_RECORDED_WAIT_S = 0.02
 
 
 class Wait(NamedTuple):
-    """`kind` is `stream` between two results of a running program, or `program` from a submission to its counts."""
+    """The time between two results of a running program on `link`, or with None from a submission to its counts."""
 
-    kind: str
+    link: tuple[int, int] | None
     start: float
     end: float
 
@@ -32,7 +32,7 @@ def follow_chains(client, link, stop_event):
         for _ in job.stream_results():
             now = time.time()
             if previous_at and now - previous_at > MIN_RECORDED_WAIT_S:
-                waits.append(Wait("stream", previous_at, now))
+                waits.append(Wait(link, previous_at, now))
             previous_at = now
             if stop_event.is_set():
                 job.cancel()
@@ -46,7 +46,7 @@ def run_bell_circuits(client, stop_event):
         started_at = time.time()
         job = client.submit(BELL_SOURCE, shots=8, ideal=True, partition=[0, 1], admission_timeout_s=ADMISSION_TIMEOUT_S)
         assert job.result().counts == {"11": 8}, job.id
-        waits.append(Wait("program", started_at, time.time()))
+        waits.append(Wait(None, started_at, time.time()))
     return waits
 
 
@@ -79,7 +79,9 @@ def measure_waits(urls, admin_token, links):
         process.join()
 
 
-def find_longest_wait_s(waits, kind, start, end):
-    """Return the duration of the longest wait of `kind` that overlaps the interval from `start` to `end`."""
-    durations = (wait.end - wait.start for wait in waits if wait.kind == kind and wait.start < end and wait.end > start)
-    return max(durations, default=0.0)
+def list_longest_waits_s(waits):
+    """Return the longest duration on each link, in ascending order."""
+    durations = {}
+    for link, start, end in waits:
+        durations[link] = max(durations.get(link, 0), end - start)
+    return sorted(durations.values())

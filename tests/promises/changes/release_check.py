@@ -23,7 +23,7 @@ from qlease.model.errors import QleaseError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from tests.cluster.harness import QLEASE_COMMAND
 from tests.promises.changes.campaign import Campaign, LivenessError, print_report
-from tests.promises.changes.pause_probe import find_longest_wait_s, measure_waits
+from tests.promises.changes.pause_probe import list_longest_waits_s, measure_waits
 from tests.promises.checker import Violation
 
 FAULT_DURATION_S = 3
@@ -33,7 +33,7 @@ RATE_WINDOW_S = 2
 ONSET_S = 0.5
 MIN_ON_TIME_SHARE = 0.999
 MIN_CONSUMED_SHARE = 0.95
-PEAK_STEP_S = 10
+PEAK_STEP_S = 12
 
 
 class Interval(NamedTuple):
@@ -94,13 +94,17 @@ class ReleaseCheck(Campaign):
         getattr(self, f"run_{name}")()
 
     def print_intervals(self):
-        print("| Step | Reservations/s before | Duration, s | First gap, s | Longest gap, s | Bell circuit, s |")
+        """A stream's first gap includes its client's timeout of 3 s if its gateway has failed silently."""
+        print("| Step | Reservations/s | Duration, s | First gaps of the streams | Longest gap | Bell circuit |")
         for name, start, end in self.intervals:
-            ranges = (("stream", start + ONSET_S), ("stream", end), ("program", end))
-            waits = " | ".join(f"{find_longest_wait_s(self.waits, kind, start, time):.2f}" for kind, time in ranges)
-            print(
-                f"| {name} | {self.compute_reservation_rate(start):,.0f} | {end - start - SETTLING_S:.0f} | {waits} |"
+            waits = [wait for wait in self.waits if start < wait.end <= end]
+            columns = (
+                list_longest_waits_s(wait for wait in waits if wait.link and wait.start < start + ONSET_S),
+                list_longest_waits_s(wait for wait in waits if wait.link)[-1:],
+                list_longest_waits_s(wait for wait in waits if not wait.link),
             )
+            text = " | ".join(" ".join(f"{wait_s:.2f}" for wait_s in column) for column in columns)
+            print(f"| {name} | {self.compute_reservation_rate(start):,.0f} | {end - start - SETTLING_S:.0f} | {text} |")
 
 
 class ChangeCheck(ReleaseCheck):
@@ -164,6 +168,10 @@ class PeakCheck(ReleaseCheck):
             super().run_steps()
         if report["on_time_share"] < MIN_ON_TIME_SHARE:
             self.violations.append(Violation("F3", "bench", "adjacent", f"on_time_share is {report['on_time_share']}"))
+        if not self.options.step:
+            self.run_crossing_programs()
+
+    def run_crossing_programs(self):
         time.sleep(RATE_WINDOW_S)
         options = ("--burst", 200, "--duration", 0, "--max-operations", 2000)
         with self.measure_interval("200 crossing programs"), self.run_benchmark("pinned", *options) as report:
@@ -171,6 +179,18 @@ class PeakCheck(ReleaseCheck):
         if report["consumed_share"] < MIN_CONSUMED_SHARE or report["state_counts"] != {"completed": 200}:
             text = f"{report['state_counts']}, and consumed_share is {report['consumed_share']}"
             self.violations.append(Violation("F1", "bench", "pinned", text))
+
+    def run_step(self, name):
+        """Wait for a burst, because busy cores may not sustain `--min-reservations`."""
+        deadline = time.time() + PEAK_STEP_S / 2
+        while self.compute_reservation_rate(now := time.time()) < self.options.min_reservations and now < deadline:
+            time.sleep(0.1)
+        super().run_step(name)
+
+    def wait_until_settled(self):
+        """Also wait until each worker has moved back, so that the next fault reaches it."""
+        super().wait_until_settled()
+        self.wait_until(lambda: [node.name for node in self.deployment.open_plan().list_nodes() if node.moved_to])
 
     def find_shard_leader(self):
         """Return the name and the host of the next shard's leader."""
@@ -183,6 +203,8 @@ class PeakCheck(ReleaseCheck):
         return self.deployment.open_plan().config.addresses[node_name].host
 
     def restart_hosts(self, name, hosts):
+        """The hosts fall silent first, as in a power failure."""
+        self.deployment.signal_hosts(hosts, signal.SIGSTOP)
         with self.measure_interval(name):
             self.deployment.kill_hosts(hosts)
             time.sleep(FAULT_DURATION_S)
@@ -250,8 +272,9 @@ def main():
     parser.add_argument("check", choices=checks)
     parser.add_argument("directory", type=Path)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--rate", type=float, default=2, help="recorded programs per second")
+    parser.add_argument("--rate", type=float, default=1, help="recorded programs per second")
     parser.add_argument("--peak-rate", type=float, default=42, help="programs of `adjacent` per second")
+    parser.add_argument("--min-reservations", type=float, default=50_000, help="per second, awaited before a fault")
     parser.add_argument("--subnet", default="127.0.77", help="the first three bytes of the hosts' loopback addresses")
     parser.add_argument("--step", action="append", help="run only this step; repeatable")
     parser.set_defaults(time_scale=1, regions=False, stored_mib=0)
