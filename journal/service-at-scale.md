@@ -19,6 +19,22 @@ The model of the catalog had 30 gateways and no cost for the tunnel, and `large`
 | A scheduler resigned after 8 ticks on which any shard was unreachable, and a shard counts as that until its first answer | The ticks count by shard |
 | Restoring 300 programs took 730 ms, after which the catalog replaced the new scheduler too | The timeout grows with the records |
 
+## The second run moved a healthy worker
+
+At `--scale 0.6`, or 233,000/s, admission was no longer a limit. Goodput equalled the offer for 20 s, and then fell to about 200,000/s, with seconds of 115,000/s.
+Controllers took 0.7 to 0.95 of their hosts, shard leaders 0.75 to 0.9, relays 0.45 to 0.84, executors up to 0.75, the catalog's leader 0.75, schedulers 0.45, gateways 0.37 and samplers 0.2.
+
+At 22.9 s the catalog moved the backbone, which was alive. The log gave no reason, and my guess is that its late pings counted as packet loss. The move then fed itself:
+
+| Cause | Change |
+|---|---|
+| The spare stalled for 268 to 588 ms in TLS handshakes | Spares, schedulers, catalog replicas and each shard's first two replicas keep the connections that they would need |
+| All shards' replicas probed the stalled worker, 1,207 times a second | A shard waits 0.5 s for each 8 shards before it probes |
+| The spare was therefore silent, and the worker moved to the next | An adopter has 2 s before a silence counts |
+| Late pings of a busy worker look like loss | Loss counts only for a worker that is at most 30% busy |
+| Stalls of the catalog's leader caused elections | Its longer timeout applies from 25 shards, and not 49 |
+
 ## Questions for real hosts
 
-1. Without that feedback, which role fills first as the load rises, and what is in its profile? The tunnel's and the hypervisor's shares of a frame's cost exist only there, and the probes' cost only with 65 gateways.
+1. On 24 hosts: do the longer batches of a busy leader, and the standby connections, keep the waits of `mixed`? The cost of a frame exists only there.
+2. On 400 hosts: without those feedbacks, which role fills first as the load rises, and where does the time of hosts and programs go? One machine cannot run 400 busy processes.

@@ -48,7 +48,7 @@ SCRIPTS_WITH_GIVEN_CLUSTER = {
 # `online_changes` runs for minutes too, and `next_release` is its module.
 # `simqn_peer` needs SimQN. `ssh_deployment` needs root and an SSH server, and `systemctl` is its module.
 OTHER_SCRIPTS = {"memory", "operations", "heavy_users", "online_changes", "next_release"}
-OTHER_SCRIPTS |= {"simqn_peer", "ssh_deployment", "systemctl"}
+OTHER_SCRIPTS |= {"simqn_peer", "ssh_deployment", "systemctl", "host_times", "time_breakdown"}
 
 
 def start_script(name, arguments, environment=None):
@@ -106,3 +106,17 @@ def test_long_script_prints_its_first_result(cluster, name, expected_text):
         process.send_signal(signal.SIGINT)
         errors = process.communicate()[1]
     assert expected_text in first_line, errors
+
+
+@pytest.mark.cluster
+def test_time_breakdown_reports_the_programs_and_the_host_of_a_run(cluster, tmp_path):
+    record_path, host_path = tmp_path / "run.record", tmp_path / "127.0.0.1.jsonl"
+    environment = os.environ | {"QLEASE_URL": ",".join(cluster.urls), "QLEASE_TOKEN": cluster.admin_token}
+    options = f"adjacent --testbed small --duration 4 --warm-up 0.5 --rate 5 {SHORT_PROGRAMS} --save {record_path}"
+    with start_script("host_times", "") as meter:
+        subprocess.run([sys.executable, "-m", "qlease", "bench", *options.split()], env=environment, check=True)
+        meter.terminate()
+        host_path.write_text(meter.communicate()[0])
+    arguments = f"{cluster.data_directory}/cluster.json --records {record_path} --hosts {host_path}"
+    check_script("time_breakdown", arguments, "| The least that physics allows for it |")
+    check_script("time_breakdown", arguments, "shard leader | 1 |")

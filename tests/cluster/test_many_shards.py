@@ -1,6 +1,8 @@
 """What changes with dozens of shards and hundreds of processors. All times are virtual."""
 
+from qlease.cluster.node.standby_connections import list_standby_peers
 from qlease.model.time_units import SECOND
+from qlease.protocol.node import Kind
 from qlease.raft.health.monitor import MAX_SUSPECT_COUNT
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
@@ -58,3 +60,30 @@ def test_catalog_leader_without_one_of_many_shard_leaders_hands_over_once_with_f
     assert cluster.simulator.get_node(successor).replica.term == term + 1
     (follower,) = set(catalog) - {leader, successor}
     assert len(cluster.simulator.hosts[follower].sent_counts) <= len(cluster.groups) + 2 * MAX_SUSPECT_COUNT
+
+
+def test_only_a_shards_leader_and_first_successor_keep_connections_to_its_callers():
+    layout = build_layout(build_line_testbed(4), 2, coordinator_count=5, shard_count=3)
+    callers = {*layout.list_workers(), *layout.list_gateways(), *layout.list_samplers()}
+    peers = [set(list_standby_peers(layout, name)) for name in layout.rank_ledger_replicas(1)]
+    assert callers <= peers[0] == peers[1]
+    assert peers[2:] == [set()] * 3
+
+
+def test_many_shards_do_not_probe_a_worker_during_a_short_pause(monkeypatch):
+    cluster = SimulatedCluster(build_layout(build_line_testbed(4), 2, coordinator_count=3, shard_count=24))
+    assert cluster.wait_until_ready()
+    jobs = [submit_mirror_program(cluster, gate_count=400) for _ in range(3)]
+    wait_for_results(cluster, jobs[0], 5 * SECOND)
+    transmit, probe_senders = cluster.simulator.transmit, set()
+
+    def record_probe(process, destination, payload):
+        if process.name.startswith("ledger") and destination == "worker-1" and payload[0] == Kind.REQUEST:
+            probe_senders.add(process.name)
+        transmit(process, destination, payload)
+
+    monkeypatch.setattr(cluster.simulator, "transmit", record_probe)
+    cluster.simulator.pause_node("worker-1", SECOND)
+    assert cluster.run_until_done(60 * SECOND)
+    assert [list(job.status.counts) for job in jobs] == [[job.expected] for job in jobs]
+    assert probe_senders == set()

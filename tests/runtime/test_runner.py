@@ -219,6 +219,21 @@ def test_simultaneous_dials_lose_nothing_and_idle_connections_close(monkeypatch)
     run_on_loopback(exercise_runners)
 
 
+def test_keepalives_open_a_connection_that_stays_open_and_deliver_nothing(monkeypatch):
+    monkeypatch.setattr(network, "IDLE_TIMEOUT_S", 0.5)
+
+    async def exercise_runners(loopback):
+        first, second = await loopback.start_node("a"), await loopback.start_node("b")
+        first.runner.network.send_keepalive("b")
+        await wait_until(lambda: first.runner.network.connections and second.runner.network.connections)
+        connections, end_time = set(second.runner.network.connections), time.monotonic() + 1.2
+        await wait_until(lambda: time.monotonic() > end_time, lambda: first.runner.network.send_keepalive("b"))
+        assert second.runner.network.connections == connections
+        assert first.received == second.received == []
+
+    run_on_loopback(exercise_runners)
+
+
 @pytest.mark.parametrize("coalescing_ns", [0, SECOND])
 def test_send_to_self_and_deadline_both_advance_the_node(coalescing_ns):
     async def exercise_runners(loopback):

@@ -45,7 +45,10 @@ class Setup(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class JobRecord(msgspec.Struct, kw_only=True, array_like=True, gc=False):
-    """One job without its circuit and counts. `wait_s` is infinite unless the job got a right answer."""
+    """One job without its circuit and counts. `wait_s` is infinite unless the job got a right answer.
+
+    `running_s` is from the placement to the last result, and `min_running_s` is what the physics requires of it.
+    """
 
     at_s: float
     user: str
@@ -63,6 +66,9 @@ class JobRecord(msgspec.Struct, kw_only=True, array_like=True, gc=False):
     remote_operation_count: int
     rollback_count: int
     is_deadline_met: bool | None
+    queued_s: float | None = None
+    running_s: float | None = None
+    min_running_s: float | None = None
 
 
 class GeneratorUsage(msgspec.Struct, frozen=True):
@@ -112,6 +118,9 @@ def build_job_record(outcome: JobOutcome, is_right: bool, capacity: TestbedCapac
     turnaround_s = outcome.turnaround_s if state == "completed" else None
     ideal_s = job.profile and capacity.compute_ideal_turnaround_s(job.profile)
     has_deadline = state == "completed" and job.submission.deadline_s is not None
+    queued_s = running_s = None
+    if status is not None and status.started_at is not None and status.operations_finished_at is not None:
+        queued_s, running_s = status.started_at - status.submitted_at, status.operations_finished_at - status.started_at
     return JobRecord(
         at_s=job.at_s,
         user=job.user,
@@ -129,6 +138,9 @@ def build_job_record(outcome: JobOutcome, is_right: bool, capacity: TestbedCapac
         remote_operation_count=outcome.remote_operation_count,
         rollback_count=status.rollback_count if status else 0,
         is_deadline_met=is_deadline_met(outcome) if has_deadline else None,
+        queued_s=queued_s,
+        running_s=running_s,
+        min_running_s=capacity.compute_min_running_s(job.profile) if job.profile else None,
     )
 
 

@@ -39,7 +39,7 @@ TICK_NS = 250 * MILLISECOND
 _FIRST_STATUS_TICK_COUNT = 8
 # With more shards, the leader polls each on every second tick, and tolerates longer stalls of its own and of theirs.
 # Each election or search for a leader opens connections, which cause more stalls; see journal/scaling.md.
-_MANY_SHARDS_COUNT = 48
+_MANY_SHARDS_COUNT = 24
 _MANY_SHARDS_TIMEOUT_FACTOR = 3
 # With more shards, a new leader's probes of all their replicas would open so many connections that it loses its term.
 _MAX_PROBED_SHARD_COUNT = 8
@@ -83,6 +83,9 @@ def build_route_model(layout: Layout, has_real_hosts: bool, own_region: int | No
     testbed = Testbed(layout.testbed)
     if (failover_ns := compute_failover_ns(testbed, layout)) and own_region is not None:
         failover_ns += testbed.scale_host_duration(TAKEOVER_NS)
+    if failover_ns:
+        extra_timeout_ms = compute_election_timeout_ms(layout) - layout.settings.election_timeout_ms
+        failover_ns += testbed.scale_host_duration(extra_timeout_ms * MILLISECOND)
     return RouteModel(testbed, layout.settings, failover_ns, has_real_hosts, layout.processor_regions, own_region)
 
 

@@ -95,9 +95,9 @@ _Request = (
 
 
 def _choose_members(layout: Layout) -> tuple[list[str], str | None]:
-    """The last coordinator leads the fewest shards. With many shards, that is not worth a leadership transfer."""
+    """The last coordinator leads the fewest shards. A transfer to it would delay a scheduler of many shards."""
     replicas = layout.list_catalog_replicas()
-    return replicas, None if has_many_shards(layout) else replicas[-1]
+    return replicas, None if has_many_shards(layout) and not layout.has_regional_schedulers else replicas[-1]
 
 
 class CatalogService(ReplicatedService):

@@ -56,6 +56,10 @@ POLL_INTERVAL_NS = 50 * MILLISECOND
 # A leader sleeps for this fraction of the time for which it holds reports, unless that is below the minimum.
 COALESCING_DIVISOR = 8
 MIN_COALESCING_NS = 4 * MILLISECOND
+# A stalled worker is every shard's suspect at once, and the probes of all their replicas would prolong its stall.
+# So each so many shards delay the probes by one step.
+SHARDS_PER_SUSPICION_STEP = 8
+SUSPICION_STEP_NS = 500 * MILLISECOND
 # A request that carries no blob is small, and an entry with a longer command would stall every replica.
 MAX_COMMAND_BYTES = 4 * api.MAX_INLINE_COUNTS_BYTES
 # The catalog's reads and the gateways' shared listings have their own fair shares, under names that no user can have.
@@ -119,6 +123,7 @@ class LedgerService(ReplicatedService):
             preferred_leader=members[0],
         )
         self.replica.max_snapshot_grace_ns, self.replica.max_load_grace_ns = 0, timeouts.max_grace_ns
+        self.reachability.min_suspicion_ns = layout.shard_count // SHARDS_PER_SUSPICION_STEP * SUSPICION_STEP_NS
         self.archive = ArchiveService(self.replica, self.state)
         self.archive_leader: ArchiveLeader | None = None
         self.queries = LedgerQueries(self.state, self.archive.reader)

@@ -19,6 +19,7 @@ class Kind:
     GRANT: Final = 7
     HEARTBEAT: Final = 8
     INBOX_ADDRESS: Final = 10
+    KEEPALIVE: Final = 11
     CATALOG: Final = 14
     OWNERSHIP: Final = 20
     ENVELOPE: Final = 21

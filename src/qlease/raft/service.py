@@ -105,7 +105,7 @@ class ReplicatedService:
             | RecoveryOrder
             | DeclareLost
         )
-        self._reachability = ReachabilityMonitor(self.replica, self)
+        self.reachability = ReachabilityMonitor(self.replica, self)
         self._leading_term: int | None = None
         self._searches = LeaderSearches(environment.read_clock)
         # Keyed by sender and request ID, so that retransmissions do not multiply a backlog.
@@ -178,7 +178,7 @@ class ReplicatedService:
         elif payload[0] == Kind.FORWARDED:
             self._handle_forwarded(sender, payload)
         else:
-            self._reachability.client.handle_message(sender, payload)
+            self.reachability.client.handle_message(sender, payload)
             self.handle_payload(sender, payload)
 
     def advance(self) -> int:
@@ -190,7 +190,7 @@ class ReplicatedService:
         self._report_leadership()
         if self._leading_term is not None:
             due_ns = min(due_ns, self.advance_leader())
-        due_ns = min(due_ns, self._reachability.advance())
+        due_ns = min(due_ns, self.reachability.advance())
         # The subclass may have proposed a command or read a corrupt record since `Replica.advance` returned.
         return min(due_ns, self.replica.flush())
 
@@ -210,7 +210,7 @@ class ReplicatedService:
         if sender in self.replica.peers and forwarded.payload[0] == Kind.RESPONSE:
             self.environment.send(forwarded.caller, forwarded.payload)
         elif sender in self.replica.peers:
-            self._reachability.record_forwarded_request()
+            self.reachability.record_forwarded_request()
             self._accept_request(forwarded.caller, forwarded.payload, sender)
         elif leader in self.replica.peers:
             self.environment.send(leader, encode_forwarded(sender, forwarded.payload))

@@ -68,7 +68,10 @@ class TestbedCapacity:
 
     def compute_ideal_turnaround_s(self, profile: ProgramProfile) -> float:
         """Return max(critical path, the program's own link bound, 1 s), against which turnaround is measured."""
-        return max(self.compute_critical_path_s(profile), self.compute_own_link_time_s(profile), 1.0)
+        return max(self.compute_min_running_s(profile), 1.0)
+
+    def compute_min_running_s(self, profile: ProgramProfile) -> float:
+        return max(self.compute_critical_path_s(profile), self.compute_own_link_time_s(profile))
 
     def compute_own_link_time_s(self, profile: ProgramProfile) -> float:
         """Return a lower bound on the generation time of a program that has the testbed to itself."""

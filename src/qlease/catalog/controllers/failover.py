@@ -36,6 +36,8 @@ _RELAPSE_TICKS: Final = 480
 _PENALTY_TICKS: Final = 80
 # Shard leaders and relays get the table this often while a worker is away, in case they are new.
 _BROADCAST_TICKS: Final = 16
+# A node that has adopted a worker first loads its programs, so it is not replaced for a silence within this time.
+_ADOPTION_TICKS: Final = 16
 _MAX_NEW_PROBES_PER_TICK: Final = 16
 _MAX_WORKERS_PER_NODE: Final = 4
 
@@ -111,6 +113,7 @@ class _WorkerMover:
         self._return_ticks: dict[str, int] = {}
         self._earliest_return_ticks: dict[str, int] = {}
         self._proposed_workers: dict[str, str] = {}
+        self._move_ticks: dict[str, int] = {}
         # By worker, a count that rises in each tick in which it is disconnected, and falls in any other.
         self._disconnected_ticks: collections.Counter[str] = collections.Counter()
         # By node that a disconnected worker has left, the tick until which it is the last choice.
@@ -162,8 +165,9 @@ class _WorkerMover:
             node = nodes[worker]
             first_tick = self._silent_probe_ticks[node] = probe_ticks.get(node, self._tick)
             is_overdue = self._tick - first_tick >= _SILENT_TICKS and not self._is_starting(node)
-            if is_overdue and self._answer_ticks.get(spare, 0) >= self._tick - _SILENT_TICKS:
-                self._move_worker_away(worker, spare)
+            is_adopting = self._tick - self._move_ticks.get(worker, -_ADOPTION_TICKS) < _ADOPTION_TICKS
+            if is_overdue and not is_adopting and self._answer_ticks.get(spare, 0) >= self._tick - _SILENT_TICKS:
+                self._move_worker_away(worker, spare, "a shard reports it silent")
             for name in (node, spare):
                 router.send_table(name, is_request=True)
             self._probe_indirectly(node)
@@ -220,7 +224,7 @@ class _WorkerMover:
         for worker, owner in away.items():
             return_tick = max(self._earliest_return_ticks.get(worker, 0), self._avoided_until_ticks.get(worker, 0))
             if self._is_home_ready(worker) and (self._tick >= return_tick or self._is_dead(owner.node)):
-                self._propose_move(worker, worker)
+                self._propose_move(worker, worker, "its home is ready")
 
     def _move_dead_workers(self, busy_fractions: Mapping[str, float]) -> None:
         nodes = self._list_worker_nodes()
@@ -244,12 +248,12 @@ class _WorkerMover:
             adopter = next(iter(adopters), None) if is_dead else self._probe_adopters(worker, adopters)
             if adopter is not None:
                 counts[adopter] += 1
-                self._move_worker_away(worker, adopter)
+                self._move_worker_away(worker, adopter, "its node is dead" if is_dead else "it is disconnected")
 
-    def _move_worker_away(self, worker: str, adopter: str) -> None:
+    def _move_worker_away(self, worker: str, adopter: str, reason: str) -> None:
         if self._tick - self._return_ticks.get(worker, -_RELAPSE_TICKS) < _RELAPSE_TICKS:
             self._earliest_return_ticks[worker] = self._tick + _PENALTY_TICKS
-        self._propose_move(worker, adopter)
+        self._propose_move(worker, adopter, reason)
 
     def _probe_adopters(self, worker: str, adopters: list[str]) -> str | None:
         """Test `adopters` in turn, and last the worker's home. Return one as soon as `worker` should move to it."""
@@ -280,12 +284,12 @@ class _WorkerMover:
         groups = [[self._shard_leaders[shard]] for shard, tick in silences if self._tick - tick < _RELAPSE_TICKS]
         return [*groups, list_candidates(self._layout, get_node_index(worker))]
 
-    def _propose_move(self, worker: str, node: str) -> None:
+    def _propose_move(self, worker: str, node: str, reason: str) -> None:
         def finish(_: object = None) -> None:
             del self._proposed_workers[worker]
 
         if worker not in self._proposed_workers:
-            self._proposed_workers[worker] = node
+            self._proposed_workers[worker], self._move_ticks[worker] = node, self._tick
             previous = get_owner(self._router.owners, worker)
             if node == worker:
                 self._return_ticks[worker] = self._tick
@@ -296,7 +300,7 @@ class _WorkerMover:
                 self._settled_until_ticks.pop(worker, None)
             self._disconnected_ticks.pop(worker, None)
             owner = Owner(node, previous.epoch + 1)
-            _logger.warning("moving %s to %s in epoch %d", worker, node, owner.epoch)
+            _logger.warning("moving %s to %s in epoch %d, because %s", worker, node, owner.epoch, reason)
             self._router.node.replica.propose(encode_command(MoveWorker(worker, owner)), finish, finish)
 
     def _probe_nodes(self) -> None:

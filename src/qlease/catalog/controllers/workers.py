@@ -28,6 +28,8 @@ FRESH_NS = SECOND
 _WITNESS_COUNT = 3
 # A worker with this `relay_loss_count` loses messages. It stays up, because no other node may be better.
 MIN_LOSS_COUNT = 3
+# A busier worker's own load makes the answers to its pings late, and would do so on any other node.
+MAX_LOSSY_BUSY_FRACTION = 0.3
 # A worker that has gone down twice within this time is unreliable, until this long after the last time.
 UNRELIABLE_NS = 60 * SECOND
 # A worker is slow while its lag plus its round trip to the relays exceeds this multiple of the median worker's, plus
@@ -177,7 +179,11 @@ class WorkerMonitor:
         disconnected = {worker for worker in statuses if frozenset((worker,)) in suspects}
         witnesses = (statuses.keys() - disconnected).intersection(self._layout.processor_workers)
         self.disconnected_workers = set(disconnected) if len(disconnected) <= len(witnesses) else set()
-        lossy = {worker for worker, status in statuses.items() if status.relay_loss_count >= MIN_LOSS_COUNT}
+        lossy = {
+            worker
+            for worker, status in statuses.items()
+            if status.relay_loss_count >= MIN_LOSS_COUNT and status.busy_fraction <= MAX_LOSSY_BUSY_FRACTION
+        }
         if len(lossy) <= sum(not statuses[worker].relay_loss_count for worker in witnesses):
             self.disconnected_workers |= lossy
         faulty_workers = self.down_workers | disconnected | lossy

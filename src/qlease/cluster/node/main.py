@@ -35,6 +35,7 @@ from qlease.cluster.node.roles import (
     build_service,
     enable_repair,
 )
+from qlease.cluster.node.standby_connections import keep_standby_connections
 from qlease.cluster.node.waiting import WaitingNode
 from qlease.migrations.cluster.log_comparison import StoredPositions, Verdict, summarize_log
 from qlease.migrations.cluster.log_verification import LogVerifier
@@ -130,6 +131,7 @@ async def serve_node(
         coroutines.append(_release_memory_periodically())
     if not config.is_local:
         coroutines.append(_close_replaced_connections(addresses, runner.network))
+        coroutines.append(keep_standby_connections(runner.network, name, lambda: maps.current.layout))
     gc.freeze()
     gc.enable()
     runner.step_meter.skip_step()

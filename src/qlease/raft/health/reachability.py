@@ -20,10 +20,15 @@ class Dependent(Protocol):
 
 
 class ReachabilityMonitor:
-    """A leader starts a survey for new suspects at once, and repeats it for lasting ones. Every replica probes them."""
+    """A leader starts a survey for new suspects, and repeats it for lasting ones. Every replica probes them.
+
+    A node is a suspect once the service has listed it for `min_suspicion_ns`.
+    """
 
     def __init__(self, replica: Replica, service: Dependent) -> None:
         self.client = RequestClient(replica.environment)
+        self.min_suspicion_ns = 0
+        self._listed_since_ns: dict[str, int] = {}
         self._replica = replica
         self._service = service
         self._check_due_ns = self._probe_due_ns = self._retry_due_ns = self._suspicion_end_ns = 0
@@ -48,7 +53,9 @@ class ReachabilityMonitor:
         self._suspicion_end_ns = replica.environment.read_clock() + RETRY_FACTOR * replica.election_timeout_ns
 
     def _check_suspects(self, now_ns: int) -> None:
-        replica, suspects = self._replica, self._service.list_suspect_nodes()
+        replica, listed_nodes = self._replica, self._service.list_suspect_nodes()
+        self._listed_since_ns = {node: self._listed_since_ns.get(node, now_ns) for node in listed_nodes}
+        suspects = [node for node in listed_nodes if now_ns - self._listed_since_ns[node] >= self.min_suspicion_ns]
         if not suspects and now_ns < self._suspicion_end_ns:
             suspects = list(self._service.get_probe_requests())
         if now_ns >= self._retry_due_ns or not suspects:

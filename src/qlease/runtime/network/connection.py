@@ -27,6 +27,8 @@ MAX_WRITE_BUFFER_BYTES: Final = 32 << 20
 
 # The last three are what msgspec raises for invalid, non-UTF-8 and too deeply nested input.
 MALFORMED_INPUT_ERRORS: Final = (ProtocolError, ssl.SSLError, msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+# The payloads that no node sees.
+_CONNECTION_KINDS: Final = frozenset((Kind.INBOX_ADDRESS, Kind.KEEPALIVE))
 
 logger = logging.getLogger(__name__)
 
@@ -115,6 +117,11 @@ class PeerConnection(asyncio.Protocol):
             self._write_frames(payloads)
         return not self._is_congested
 
+    def write_keepalive(self) -> None:
+        self.is_active = True
+        if not self._is_congested:
+            self._write_frames([bytes([Kind.KEEPALIVE])])
+
     def data_received(self, data: bytes) -> None:
         try:
             if self._tls is not None:
@@ -127,9 +134,9 @@ class PeerConnection(asyncio.Protocol):
                 if not (payloads := self._decoder.decode(data)):
                     self._owner.report_partial_frame(sender)
                 for payload in payloads:
-                    if payload[0] != Kind.INBOX_ADDRESS:
+                    if payload[0] not in _CONNECTION_KINDS:
                         handle_message(sender, payload)
-                    else:
+                    elif payload[0] == Kind.INBOX_ADDRESS:
                         self._open_peer_inbox(payload)
         except Exception as error:
             self._handle_error(error)

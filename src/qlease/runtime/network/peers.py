@@ -107,6 +107,14 @@ class PeerNetwork:
         elif not connection.write_payloads(payloads):
             self.dropped_write_count += 1
 
+    def send_keepalive(self, peer_name: str) -> None:
+        """Open a connection to a peer, or keep it from becoming idle. The peer's node receives nothing."""
+        connection = self._routes.get(peer_name)
+        if connection is None or connection.transport.is_closing():
+            self._write_when_connected(peer_name, [])
+        else:
+            connection.write_keepalive()
+
     def close(self) -> None:
         self._is_closed = True
         self._idle_timer.cancel()
@@ -137,7 +145,7 @@ class PeerNetwork:
         elif self._should_route_through(connection):
             self._routes[peer_name] = connection
             self._connected_at[peer_name] = time.monotonic()
-            if pending := self._pending.pop(peer_name, None):
+            if (pending := self._pending.pop(peer_name, None)) and pending.payloads:
                 self.write(peer_name, pending.payloads)
         return self._get_handler(peer_name)
 
