@@ -4,6 +4,8 @@ import pytest
 
 from qlease.devices.kernel.executor import Executor
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.herald_copies import decode_batch
+from qlease.protocol.node import Kind
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed, submit_mirror_program
 
@@ -67,3 +69,26 @@ def test_overloaded_executor_settles_near_its_capacity_and_recovers(monkeypatch,
     cluster.simulator.run_for(SECOND)
     assert count_events(cluster, "remote_operations") - operation_count > 0.4 * STEP_RATE
     assert count_events(cluster, "rollbacks") == rollback_count
+
+
+def test_controller_does_not_fill_a_slow_path_to_its_relays():
+    cluster, queue_delays_ns, free_ns = start_programs(), [], 0
+    simulator, sequences = cluster.simulator, set()
+
+    def queue_copies(source, destination, payload):
+        """The path carries one batch of heralds in 12 ms, which is longer than a tick. It drops repetitions."""
+        nonlocal free_ns
+        if payload[0] != Kind.HERALD_COPIES:
+            return payload
+        if (sequence := decode_batch(payload).sequence) in sequences:
+            return None
+        sequences.add(sequence)
+        free_ns = max(free_ns, simulator.time_ns) + 12 * MILLISECOND
+        queue_delays_ns.append(free_ns - simulator.time_ns)
+        simulator.schedule(free_ns, simulator._deliver, source, destination, payload)
+        return None
+
+    simulator.interceptor = queue_copies
+    simulator.run_for(3 * SECOND)
+    assert max(queue_delays_ns) <= 3 * 12 * MILLISECOND
+    assert count_events(cluster, "rollbacks") == 0

@@ -48,7 +48,7 @@ class Channel:
         self._sent_ns = timeline.now_ns - KEEPALIVE_INTERVAL_NS
         self.sent_frame_count = 0
         self.latency = RoundTripEstimator()
-        self._peer_incarnation = self.peer_relay_round_trip_ns = self.peer_lookahead_ns = 0
+        self._peer_incarnation = self.peer_relay_round_trip_ns = self.peer_lookahead_ns = self.peer_poll_interval_ns = 0
         self.peer_row_cost_ns = 0.0
         self._reset_sequences()
 
@@ -98,9 +98,11 @@ class Channel:
         self.heard_ns = now_ns
         self.contact_ns = max(self.contact_ns, now_ns - frame.silence_ns)
         self.peer_relay_round_trip_ns, self.peer_lookahead_ns = frame.relay_round_trip_ns, frame.lookahead_ns
-        self.peer_row_cost_ns = frame.row_cost_ns
+        self.peer_row_cost_ns, self.peer_poll_interval_ns = frame.row_cost_ns, frame.poll_interval_ns
         if not self.joins_controllers:
-            self._host.pacing.record_stall(max(now_ns + self._peer_offset_ns - frame.sent_ns, frame.stall_ns))
+            pacing = self._host.pacing
+            pacing.record_stall(frame.stall_ns)
+            pacing.record_wait(now_ns + self._peer_offset_ns - frame.sent_ns)
         if now_ns >= self._next_sample_ns:
             self._next_sample_ns = now_ns + LATENCY_SAMPLE_INTERVAL_NS
             # The echo lags by a round trip, and by the drift that the peer allowed for since our last frame.
@@ -154,6 +156,7 @@ class Channel:
                 now_ns - self.heard_ns,
                 self._host.pacing.lookahead_ns,
                 self._host.pacing.row_cost_ns,
+                self._host.pacing.poll_interval_ns,
             )
         )
 

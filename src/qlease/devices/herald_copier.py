@@ -8,7 +8,7 @@ from typing import Final
 
 from qlease.devices.host import DeviceHost
 from qlease.devices.kernel.tables import NEVER_NS
-from qlease.devices.latency import RoundTripEstimator
+from qlease.devices.latency import MinimumRoundTrip, RoundTripEstimator
 from qlease.ledger.finality import compute_timeouts
 from qlease.model.ranges import add_range
 from qlease.model.time_units import MILLISECOND
@@ -24,8 +24,8 @@ from qlease.protocol.herald_copies import (
 from qlease.protocol.quorum import count_majority
 from qlease.protocol.relay_choice import list_candidates
 
-# A batch is first repeated after twice its usual round trip and this long, and then at doubling intervals.
-_MIN_RESEND_NS: Final = 3 * MILLISECOND
+# A batch is first repeated after twice its usual round trip, a tick and this long, and then at doubling intervals.
+_RECEIPT_MARGIN_NS: Final = 3 * MILLISECOND
 # The relays learn of settled numbers from the next batch, or else after this long.
 _SETTLEMENT_DELAY_NS: Final = 100 * MILLISECOND
 
@@ -65,6 +65,7 @@ class HeraldCopier:
         self._settled_numbers: defaultdict[int, list[int]] = defaultdict(list)
         self._changed_shards: set[int] = set()
         self.latency = RoundTripEstimator()
+        self._min_latency = MinimumRoundTrip()
         self.store = HeraldStore(host.environment, self._list_receivers, lambda: host.events.real_ns)
 
     def add_batch(self, copies: list[HeraldCopy]) -> None:
@@ -107,8 +108,11 @@ class HeraldCopier:
         return min((batch.resend_ns for batch in self._batches), default=NEVER_NS)
 
     def is_behind(self) -> bool:
-        """Return whether the relays are late. Further turns would then add to their load, and to the late steps."""
-        limit_ns = 2 * self.latency.round_trip_ns + _MIN_RESEND_NS + self._host.pacing.tick_ns
+        """Return whether the relays are late. Further turns would then add to their load, and to the late steps.
+
+        A limit that followed the median round trip would grow with the queue that those turns cause.
+        """
+        limit_ns = self._compute_receipt_timeout_ns(self._min_latency.round_trip_ns)
         return bool(self._batches) and self._timeline.now_ns - self._batches[0].computed_ns > limit_ns
 
     def run_timers(self) -> None:
@@ -116,12 +120,15 @@ class HeraldCopier:
         if self._changed_shards and self._timeline.now_ns - self._sent_ns >= _SETTLEMENT_DELAY_NS:
             self._send_to_relays(HeraldBatch(self._incarnation, self._take_settled_numbers()), self._relays)
 
+    def _compute_receipt_timeout_ns(self, round_trip_ns: int) -> int:
+        return 2 * round_trip_ns + self._host.pacing.tick_ns + _RECEIPT_MARGIN_NS
+
     def _list_receivers(self, shard: int) -> list[str]:
         return list(dict.fromkeys([*self._host.layout.list_ledger_replicas(shard), *self._relays]))
 
     def _send_batch(self, batch: _Batch) -> None:
         now_ns, deadline_ns = self._timeline.now_ns, batch.computed_ns + self._timeout_ns
-        delay_ns = max(2 * self.latency.round_trip_ns + _MIN_RESEND_NS, now_ns - batch.computed_ns)
+        delay_ns = max(self._compute_receipt_timeout_ns(self.latency.round_trip_ns), now_ns - batch.computed_ns)
         batch.resend_ns = min(now_ns + delay_ns, deadline_ns + 1)
         times_ns = deadline_ns + self._host.events.offset_ns, batch.last_birth_ns + self._timeout_ns - now_ns
         message = HeraldBatch(self._incarnation, self._take_settled_numbers(), batch.sequence, *times_ns, batch.copies)
@@ -130,7 +137,8 @@ class HeraldCopier:
     def _release_batch(self, batch: _Batch) -> None:
         now_ns = self._timeline.now_ns
         self.latency.add_sample(now_ns - batch.computed_ns)
-        self._host.pacing.record_stall(now_ns - batch.computed_ns - self.latency.round_trip_ns)
+        self._min_latency.add_sample(now_ns - batch.computed_ns, now_ns)
+        self._host.pacing.record_wait(now_ns - batch.computed_ns - self.latency.round_trip_ns)
         self.store.add_copies(batch.copies, batch.last_birth_ns + self._timeout_ns - now_ns)
         for copy in batch.copies:
             self._sessions[copy.shard].release_heralds(copy.next_number)

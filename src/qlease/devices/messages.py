@@ -53,7 +53,7 @@ class Frame(msgspec.Struct, array_like=True, gc=False):
     """Messages from one worker to another. A `sequence` of 0 carries none.
 
     `echo_ns` is a lower bound on the receiver's clock at `sent_ns`, which is on the sender's clock. `stall_ns`,
-    `relay_round_trip_ns`, `lookahead_ns` and `row_cost_ns` are the sender's.
+    `relay_round_trip_ns`, `lookahead_ns`, `row_cost_ns` and `poll_interval_ns` are the sender's.
     It has not heard the receiver for `silence_ns`.
     """
 
@@ -70,6 +70,7 @@ class Frame(msgspec.Struct, array_like=True, gc=False):
     silence_ns: int = 0
     lookahead_ns: int = 0
     row_cost_ns: float = 0.0
+    poll_interval_ns: int = 0
 
 
 class RelayBatch(msgspec.Struct, array_like=True, gc=False):

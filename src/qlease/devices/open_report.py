@@ -1,5 +1,6 @@
 """A report that devices are still writing. Its frequent rows are arrays of all runs, on the worker's own clock."""
 
+from itertools import pairwise
 from typing import Final
 
 import numpy as np
@@ -8,6 +9,7 @@ from numpy.typing import NDArray
 from qlease.protocol.report_codec import (
     CONTROLLER_REPORT_PART_COUNT,
     DECLARED_ROW,
+    LOCAL_GROUP,
     LOCAL_OPERATION_BYTES,
     ROW,
     ROW_FIELDS,
@@ -18,10 +20,12 @@ from qlease.protocol.reports import NUMBER_BITS, Report
 
 # A shard joins a report in one step, and a worker can compute local operations faster than that.
 MAX_REPORTED_LOCAL_OPERATIONS: Final = 16_384
-# A report with fewer heralds than this for each of its parts has fewer parts.
+# A report with fewer heralds than this for each of its parts has fewer parts. A shard's heralds are divided among the
+# controllers, so the number counts once for each of those.
 MIN_HERALDS_PER_PART: Final = 32
 
 ROW_TYPE: Final = np.dtype([(name, "<" + code) for name, code in ROW_FIELDS.items()])
+_TIME_INDEX: Final = list(ROW_FIELDS).index("time_us")
 
 
 class OpenReport(Report):
@@ -54,23 +58,26 @@ class OpenReport(Report):
             self.herald_ranges = [(start, first_number)] if first_number > start else []
 
     def find_first_birth_us(self) -> int:
-        return int(np.frombuffer(self.herald_rows, ROW_TYPE)["time_us"].min()) if self.herald_rows else 1 << 63
+        """A controller computes its heralds in order of time."""
+        return int(ROW.unpack_from(self.herald_rows)[_TIME_INDEX]) if self.herald_rows else 1 << 63
 
-    def split_into_parts(self) -> "list[OpenReport]":
+    def split_into_parts(self, controller_count: int) -> "list[OpenReport]":
         """Return reports with the first heralds, this one, and reports with the local operations beyond its limit."""
         limit, rows, declared_rows = MAX_REPORTED_LOCAL_OPERATIONS, self.local_rows, self.declared_local_rows
         extra_count = max(len(rows) // LOCAL_OPERATION_BYTES - 1, 0) // limit
+        if not extra_count:
+            return [*self._take_first_heralds(controller_count), self]
         reports = [self, *(OpenReport(self.worker, self.incarnation) for _ in range(extra_count))]
         size, declared_size = limit * LOCAL_OPERATION_BYTES, limit * DECLARED_ROW.size
         for index, report in enumerate(reports):
             report.local_rows = rows[index * size : (index + 1) * size]
             report.declared_local_rows = declared_rows[index * declared_size : (index + 1) * declared_size]
-        return self._take_first_heralds() + reports
+        return self._take_first_heralds(controller_count) + reports
 
-    def _take_first_heralds(self) -> "list[OpenReport]":
+    def _take_first_heralds(self, controller_count: int) -> "list[OpenReport]":
         """Move all but the last part of the heralds, whose numbers are consecutive, to new reports."""
         row_count = len(self.herald_rows) // ROW.size
-        part_count = min(row_count // MIN_HERALDS_PER_PART, CONTROLLER_REPORT_PART_COUNT)
+        part_count = min(row_count // (MIN_HERALDS_PER_PART * controller_count), CONTROLLER_REPORT_PART_COUNT)
         reports = [OpenReport(self.worker, self.incarnation) for _ in range(part_count - 1)]
         for report in reports:
             ((start, stop),), size = self.herald_ranges, row_count // part_count * ROW.size
@@ -105,6 +112,6 @@ def _group_local_rows(rows: NDArray[np.int64], offset_us: int) -> tuple[bytes, b
     rows = rows.take(rows[:, 0].argsort(), axis=0)
     runs = rows[:, 0] >> NUMBER_BITS
     rows[:, 0] -= runs << NUMBER_BITS
-    starts = np.flatnonzero(np.diff(runs, prepend=-1))
-    groups = np.stack((runs[starts], np.diff(starts, append=len(rows)), np.full(len(starts), offset_us)), axis=1)
-    return groups.tobytes(), rows.tobytes()
+    stops = [*((runs[1:] != runs[:-1]).nonzero()[0] + 1).tolist(), len(rows)]
+    groups = [LOCAL_GROUP.pack(runs.item(start), stop - start, offset_us) for start, stop in pairwise([0, *stops])]
+    return b"".join(groups), rows.tobytes()

@@ -19,6 +19,13 @@ HALF_LIFE_NS: Final = 2 * SECOND
 LOADED_MEMORY_FACTOR: Final = 15
 # The controller computes the schedule in this many pieces per buffer, which is the lookahead less the lead.
 TICKS_PER_BUFFER: Final = 7
+# Under load the lookahead exceeds `pause_lead_ns` by two ticks, of up to this length. The rest is left for stalls.
+MAX_LOADED_TICK_NS: Final = 40 * MILLISECOND
+# A loaded worker wakes at intervals of this share of the time by which `pause_lead_ns` exceeds the lead, up to a limit.
+POLL_INTERVAL_SHARE: Final = 1 / 8
+MAX_POLL_INTERVAL_NS: Final = 8 * MILLISECOND
+# A report that waits for its rows' times leaves this much of the shard's timeout for a stall, or else for the path.
+REPORT_STALL_MARGIN_NS: Final = 100 * MILLISECOND
 # Each tick of the backbone costs a frame for each region.
 TICKS_PER_BACKBONE_BUFFER: Final = 3
 # An executor and a relay may hold a message for these shares of the time until it is due. A bit that an operation
@@ -35,6 +42,7 @@ class Pacing:
     If it cannot keep `pause_lead_ns`, its links pause. That is longer under load, to leave executors time for a stall.
     `stall_ns` is the longest recent wait of a message or a timer, on this worker or one that has told it.
     `row_cost_ns` is what a row of its parent costs this worker, or the slowest executor of its region.
+    Unless `poll_interval_ns` is 0, the worker handles its messages and timers together at that interval.
     A row joins the open report at most `report_wait_ns` before its declared time, because the report waits for that.
     """
 
@@ -54,6 +62,10 @@ class Pacing:
     def record_stall(self, duration_ns: int) -> None:
         self.stall_ns = max(self.stall_ns, min(duration_ns, self._max_wait_ns))
 
+    def record_wait(self, duration_ns: int) -> None:
+        """Take the delay of a timer or a message, which is a stall as far as it exceeds the poll interval."""
+        self.record_stall(duration_ns - self.poll_interval_ns)
+
     def update_durations(self, path_ns: int, herald_count: int, elapsed_ns: int) -> None:
         """Follow the slowest `compute_path_ns` of an executor, and the heralds of the last `elapsed_ns`."""
         kept_share = 0.5 ** (elapsed_ns / HALF_LIFE_NS)
@@ -66,19 +78,25 @@ class Pacing:
             path_ns + _HOLD_COUNT * self.min_tick_ns - self._hidden_hold_ns + min(self.stall_ns, MAX_LEAD_STALL_NS)
         )
         self.lead_ns = min(lead_ns, self.max_lead_ns)
-        self.report_wait_ns = max(self._max_wait_ns - path_ns, 0)
+        self.report_wait_ns = max(self._max_wait_ns - max(path_ns, REPORT_STALL_MARGIN_NS), 0)
         loaded_ns = round(min(self._load, 1) * (LOADED_LOOKAHEAD_NS + self._earlier_stall_ns))
         needed_ns = max(self._min_lookahead_ns, loaded_ns, 2 * (self.lead_ns + self._hidden_hold_ns) + self.stall_ns)
         self.lookahead_ns = min(needed_ns, max(self._max_wait_ns, self.lead_ns + MIN_BUFFER_NS))
-        self.pause_lead_ns = max(self.lead_ns, min(loaded_ns, self.lookahead_ns) // 2)
-        self.tick_ns = (self.lookahead_ns - self.lead_ns) // TICKS_PER_BUFFER
+        loaded_ns = min(loaded_ns, self.lookahead_ns)
+        self.pause_lead_ns = max(self.lead_ns, loaded_ns // 2, loaded_ns - 2 * MAX_LOADED_TICK_NS)
+        self.tick_ns = max(
+            (self.lookahead_ns - self.lead_ns) // TICKS_PER_BUFFER, (loaded_ns - self.pause_lead_ns) // 2
+        )
+        interval_ns = min(round(POLL_INTERVAL_SHARE * (self.pause_lead_ns - self.lead_ns)), MAX_POLL_INTERVAL_NS)
+        self.poll_interval_ns = interval_ns * (interval_ns > self.min_tick_ns)
 
     def lengthen_tick(self) -> None:
         """After `update_durations` on a host that never stalls: compute the whole buffer in one turn."""
         self.tick_ns = max(self.tick_ns, self.lookahead_ns - self.pause_lead_ns - 2 * self.min_tick_ns)
+        self.poll_interval_ns = 0
 
     def precede_regions(self, lead_ns: int) -> None:
         """After `update_durations` on the backbone: announce each period `lead_ns` ahead, before a region needs it."""
         self.lead_ns = self.pause_lead_ns = min(max(self.pause_lead_ns, lead_ns), self.max_lead_ns)
         self.lookahead_ns = max(self.lookahead_ns, self.lead_ns + MIN_BUFFER_NS)
-        self.tick_ns = MIN_BUFFER_NS // TICKS_PER_BACKBONE_BUFFER
+        self.tick_ns = min(max(self.tick_ns, MIN_BUFFER_NS // TICKS_PER_BACKBONE_BUFFER), MIN_BUFFER_NS // 2)

@@ -4,6 +4,7 @@ The first sections of a new program arrive with its plan. For the rest, each hea
 next grant carries it. So a rollback of many runs sends no more than the worker takes.
 """
 
+from collections import deque
 from typing import Final, cast
 
 from qlease.model.time_units import SECOND
@@ -26,16 +27,20 @@ class PlanFetcher:
         self.incomplete_plans: dict[int, RunPlan] = {}
         self._run_keys: dict[int, list[_SectionKey]] = {}
         self._sections: dict[_SectionKey, SectionAssembler] = {}
-        self._ended_times_ns: dict[int, int] = {}
+        # By section, the number of runs that have it. An ended run counts until `RETENTION_NS` after its log time here.
+        self._use_counts: dict[_SectionKey, int] = {}
+        self._ended_runs: deque[tuple[int, list[_SectionKey]]] = deque()
 
     def complete_plans(self, grant: Grant) -> dict[int, RunPlan]:
         """Take the plans and pieces of `grant`. Return, by run, the plans that are now complete."""
         for plan in grant.plans:
             self.incomplete_plans[plan.run] = plan
-            self._run_keys[plan.run] = [(plan.digest, section) for section in plan.section_sizes]
-            for section, size in plan.section_sizes.items():
-                if (plan.digest, section) not in self._sections:
-                    self._sections[plan.digest, section] = SectionAssembler(size)
+            if plan.run not in self._run_keys:
+                self._run_keys[plan.run] = keys = [(plan.digest, section) for section in plan.section_sizes]
+                for key, size in zip(keys, plan.section_sizes.values(), strict=True):
+                    self._use_counts[key] = self._use_counts.get(key, 0) + 1
+                    if key not in self._sections:
+                        self._sections[key] = SectionAssembler(size)
         for batch in grant.pieces:
             assembler = self._sections.get((batch.digest, batch.section))
             if assembler is not None and batch.first_index == assembler.piece_count:
@@ -67,14 +72,14 @@ class PlanFetcher:
         return plan
 
     def _forget_runs(self, grant: Grant) -> None:
-        for run in self._run_keys.keys() - self._ended_times_ns.keys() - {lease.run for lease in grant.leases}:
-            self._ended_times_ns[run] = grant.time_ns
+        for run in self._run_keys.keys() - {lease.run for lease in grant.leases}:
+            self._ended_runs.append((grant.time_ns, self._run_keys.pop(run)))
             self.incomplete_plans.pop(run, None)
-        limit_ns = grant.time_ns - RETENTION_NS
-        if runs := [run for run, ended_ns in self._ended_times_ns.items() if ended_ns < limit_ns]:
-            for run in runs:
-                del self._run_keys[run], self._ended_times_ns[run]
-            self._sections = {key: self._sections[key] for keys in self._run_keys.values() for key in keys}
+        while self._ended_runs and self._ended_runs[0][0] < grant.time_ns - RETENTION_NS:
+            for key in self._ended_runs.popleft()[1]:
+                self._use_counts[key] -= 1
+                if not self._use_counts[key]:
+                    del self._use_counts[key], self._sections[key]
 
 
 def _get_size(plan: RunPlan) -> int:

@@ -55,6 +55,7 @@ class ShardSession:
         replicas: list[str],
         processor_delays_ns: Mapping[int, int],
         election_timeout_ns: int,
+        controller_count: int,
         get_status: Callable[[], WorkerStatus],
     ) -> None:
         self._environment = environment
@@ -65,6 +66,7 @@ class ShardSession:
         # When the last grant applies, and its declared arrival and that of the last sealed report. None decreases.
         self.grant_due_ns = self.grant_arrival_ns = self._report_arrival_ns = timeline.now_ns
         self._election_timeout_ns = election_timeout_ns
+        self._controller_count = controller_count
         self._set_report_interval(MAX_REPORT_INTERVAL_NS)
         self._is_timer_scheduled = self._is_granted = False
         self._successor_due_ns = timeline.now_ns
@@ -186,7 +188,7 @@ class ShardSession:
                 self.latest_ns = max(self.latest_ns, self._timeline.now_ns)
             self._report_arrival_ns = max(self._report_arrival_ns, self.latest_ns + self._report_delay_ns)
             self._report_delay_ns = self._grant_delay_ns
-            for part in report.split_into_parts():
+            for part in report.split_into_parts(self._controller_count):
                 self._report_arrival_ns += 1
                 self._sealed.append(
                     _SealedReport(part, self._number_report(part), part.find_first_birth_us(), self.latest_ns)

@@ -22,7 +22,7 @@ from qlease.devices.region.control import Controller
 from qlease.devices.region.lending import RegionalController
 from qlease.devices.region.processing import StepProcessor
 from qlease.devices.relay_client import RelayClient
-from qlease.devices.shard_session import ShardSession
+from qlease.devices.shard_session import HEARTBEAT_INTERVAL_NS, ShardSession
 from qlease.devices.timeline import Timeline
 from qlease.ledger.finality import compute_timeouts
 from qlease.model.testbed import Testbed
@@ -72,9 +72,8 @@ class Worker:
         self._index = get_node_index(environment.name)
         # From `begin_shutdown` on, the runs that it has stopped.
         self._shutdown_runs: list[Run] | None = None
+        self._set_coalescing = set_coalescing
         self._start_incarnation()
-        if set_coalescing is not None:
-            set_coalescing(self._host.pacing.min_tick_ns)
 
     def _start_incarnation(self) -> None:
         """Build the devices with no state, as a new process does."""
@@ -102,6 +101,7 @@ class Worker:
         self._is_idle = True
         self._lag_ns = self._busy_ns = self._window_busy_ns = 0
         self._busy_fraction = 0.0
+        self._heartbeat_status: tuple[int, WorkerStatus] | None = None
         timeline.schedule(timeline.now_ns, self._run_timers, timeline.now_ns)
 
     def handle_message(self, sender: str, payload: bytes) -> None:
@@ -126,6 +126,7 @@ class Worker:
     def advance(self) -> int:
         timeline = self._timeline
         self._clock.read_clock()
+        has_input = self._turn_start_ns is not None
         start_ns = timeline.now_ns if self._turn_start_ns is None else self._turn_start_ns
         timeline.run_due_timers(MAX_TURN_NS)
         self._clock.read_clock()
@@ -149,7 +150,13 @@ class Worker:
         if due_ns > timeline.now_ns:
             due_ns = max(due_ns, start_ns + self._host.pacing.min_tick_ns)
         resend_ns = self._controller.copier.get_next_due_ns() if self._controller else NEVER_NS
-        return min(due_ns, resend_ns, timeline.get_next_due_ns())
+        due_ns = min(due_ns, resend_ns, timeline.get_next_due_ns())
+        poll_interval_ns = self._host.pacing.poll_interval_ns
+        if not poll_interval_ns or due_ns <= start_ns:
+            return due_ns
+        # While messages keep arriving, the sleep is short enough that they do not interrupt it.
+        due_ns = max(due_ns, start_ns + poll_interval_ns)
+        return min(due_ns, timeline.now_ns + poll_interval_ns) if has_input else due_ns
 
     def get_status(self) -> WorkerStatus:
         host, channels = self._host, self._channels
@@ -194,6 +201,13 @@ class Worker:
         return all(run.number not in run.session.leased_runs for run in self._shutdown_runs or ()) and all(
             session.are_heralds_listed for session in self._host.sessions.values()
         )
+
+    def _get_heartbeat_status(self) -> WorkerStatus:
+        """Under load the heartbeats to all shards share a status, which has a counter for each link."""
+        now_ns, max_age_ns = self._timeline.now_ns, HEARTBEAT_INTERVAL_NS * bool(self._host.pacing.poll_interval_ns)
+        if self._heartbeat_status is None or now_ns - self._heartbeat_status[0] >= max_age_ns:
+            self._heartbeat_status = now_ns, self.get_status()
+        return self._heartbeat_status[1]
 
     def _build_controller(self) -> Controller[Scheduler] | None:
         layout, arguments = self._layout, (self._host, self._index, self._send_message)
@@ -262,7 +276,8 @@ class Worker:
                 self._layout.rank_ledger_replicas(shard),
                 self._processor_delays_ns,
                 round(self._layout.settings.election_timeout_ms * MILLISECOND),
-                self.get_status,
+                1 + len(self._layout.regional_controllers),
+                self._get_heartbeat_status,
             )
         if session.accept_grant(sender, grant):
             if self._controller:
@@ -371,7 +386,7 @@ class Worker:
     def _update_pacing(self, timer_delay_ns: int) -> None:
         """Follow the stalls, the slowest path and the load, and sample how long the controller has paused."""
         pacing, heard_limit_ns, now_ns = self._host.pacing, self._compute_heard_limit_ns(), self._timeline.now_ns
-        pacing.record_stall(timer_delay_ns)
+        pacing.record_wait(timer_delay_ns)
         reachable = [channel for channel in self._channels.values() if channel.contact_ns > heard_limit_ns]
         channels = [channel for channel in reachable if not channel.joins_controllers]
         relays_ns = [channel.peer_relay_round_trip_ns for channel in channels]
@@ -390,6 +405,10 @@ class Worker:
                 item.peer_lookahead_ns + item.latency.round_trip_ns for item in reachable if item.joins_controllers
             )
             pacing.precede_regions(max(leads_ns, default=0) + storage_ns)
+        if not self._controller:
+            pacing.poll_interval_ns = self._channels[self._parent].peer_poll_interval_ns
+        if self._set_coalescing is not None:
+            self._set_coalescing(max(pacing.min_tick_ns, pacing.poll_interval_ns))
         self._lag_ns += (min(pause_ns, MAX_LAG_SAMPLE_NS) - self._lag_ns) // 8
         self._paced_ns = now_ns
 

@@ -10,6 +10,12 @@ def add_range(boundaries: list[int], start: int, stop: int) -> None:
     boundaries[first:last] = [start] * (1 - first % 2) + [stop] * (1 - last % 2)
 
 
+def has_range(boundaries: Sequence[int], start: int, stop: int) -> bool:
+    """Return whether the set has the whole range from `start` to `stop`, which must not be empty."""
+    index = bisect_right(boundaries, start)
+    return index % 2 == 1 and boundaries[index] >= stop
+
+
 def list_missing_ranges(boundaries: Sequence[int], start: int, stop: int) -> list[tuple[int, int]]:
     """Return the parts of the range from `start` to `stop` that are not in the set."""
     first, last = bisect_right(boundaries, start), bisect_left(boundaries, stop)

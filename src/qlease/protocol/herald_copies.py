@@ -13,7 +13,7 @@ from typing import Final
 
 import msgspec
 
-from qlease.model.ranges import add_range, list_missing_ranges
+from qlease.model.ranges import add_range, has_range, list_missing_ranges
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.compression import compress_bytes, decompress_frame
 from qlease.protocol.node import Environment, Kind, encode_payload
@@ -175,7 +175,8 @@ class HeraldStore:
     def add_copies(self, copies: Iterable[HeraldCopy], timeout_ns: int) -> None:
         overdue_ns = self._environment.read_clock() + timeout_ns
         for copy in copies:
-            stored = self._copies.setdefault((copy.shard, copy.incarnation), _Copies())
+            if (stored := self._copies.get(key := (copy.shard, copy.incarnation))) is None:
+                stored = self._copies[key] = _Copies()
             stored.items.setdefault(copy.first_number, (copy, overdue_ns))
 
     def remove_copies(self, shard: int, incarnation: int, numbers: list[int]) -> None:
@@ -213,18 +214,21 @@ class HeraldStore:
 
     def _push_copies(self, shard: int, stored: _Copies, now_ns: int) -> None:
         """No answer may come back, so the pushes cycle through the copies."""
-        overdue = deque(copy for _, (copy, overdue_ns) in sorted(stored.items.items()) if overdue_ns <= now_ns)
+        numbers = [number for number, (_, overdue_ns) in stored.items.items() if overdue_ns <= now_ns]
+        if not numbers:
+            return
+        overdue = deque(stored.items[number][0] for number in sorted(numbers))
         overdue.rotate(-sum(copy.first_number < stored.push_number for copy in overdue))
-        if copies := _take_copies(overdue, _MAX_PUSH_BYTES):
-            stored.push_ns, stored.push_number = now_ns + PUSH_INTERVAL_NS, copies[-1].next_number
-            payload = encode_payload(Kind.HERALD_RESPONSE, HeraldResponse(self._environment.name, True, copies))
-            for name in self._list_receivers(shard):
-                if name != self._environment.name:
-                    self._environment.send(name, payload)
+        copies = _take_copies(overdue, _MAX_PUSH_BYTES)
+        stored.push_ns, stored.push_number = now_ns + PUSH_INTERVAL_NS, copies[-1].next_number
+        payload = encode_payload(Kind.HERALD_RESPONSE, HeraldResponse(self._environment.name, True, copies))
+        for name in self._list_receivers(shard):
+            if name != self._environment.name:
+                self._environment.send(name, payload)
 
 
 def _is_missing(copy: HeraldCopy, numbers: list[int]) -> bool:
-    return bool(list_missing_ranges(numbers, copy.first_number, copy.next_number))
+    return not has_range(numbers, copy.first_number, copy.next_number)
 
 
 def _take_copies(copies: Iterable[HeraldCopy], max_bytes: int) -> list[HeraldCopy]:

@@ -8,7 +8,8 @@ each expiry and each deadline on their own clocks, and report. An operation whos
     frames                evaluates a Pauli frame: times on the controller, and values on an executor
     scheduling            the controller's event loop, over `dataflow`, `attempts`, `booking` and `links`
     execution             an executor's event loop
-    memory, loading       grow the arrays, and fill them from a run's plan
+    packing               splits a schedule by its receivers, and packs it
+    memory, loading       grow the arrays, and fill them from a run's plan with `graph_rows`
     scheduler, executor   the two kernels behind methods that take and return arrays, with no clock and no I/O
 
 Functions with `@jit` allocate nothing, and give the same results uncompiled (`NUMBA_DISABLE_JIT=1`).

@@ -10,7 +10,7 @@ from pathlib import Path
 import numba
 import numpy as np
 
-from qlease.devices.kernel import execution, joins, scheduling
+from qlease.devices.kernel import execution, graph_rows, joins, packing, scheduling
 from qlease.devices.kernel.executor import NO_MESSAGES, NO_STEPS
 from qlease.devices.kernel.jit import CACHE_DIRECTORY
 from qlease.devices.kernel.memory import KernelMemory
@@ -19,7 +19,7 @@ from qlease.model.testbed import Testbed, TestbedSpec
 
 def get_cache_marker() -> Path:
     """Return the file that exists once the cache has every entry point. Numba's entries are for one installation."""
-    paths = [str(module.__file__) for module in (execution, joins, scheduling)]
+    paths = [str(module.__file__) for module in (execution, graph_rows, joins, packing, scheduling)]
     installation = (paths, list(map(os.path.getmtime, paths)), sys.version, numba.__version__)
     return CACHE_DIRECTORY / f"complete-{zlib.crc32(repr(installation).encode()):08x}"
 
@@ -39,5 +39,9 @@ def compile_kernels() -> None:
     execution.process_inputs(memory.tables, NO_STEPS, NO_MESSAGES)
     execution.clear_run(memory.tables, 0)
     joins.remove_stopped_joins(memory.tables)
+    matrix, (int64s, int32s, bytes_) = np.zeros((0, 0), np.int64), (np.zeros(0, code) for code in ("i8", "i4", "u1"))
+    packing.pack_groups(matrix, int64s, matrix, matrix, bytes_)
+    graph_rows.fill_rows(memory.tables.rows, int64s, matrix, int64s, int32s.reshape(0, 0), bytes_, int64s)
+    graph_rows.fill_edges(memory.tables.rows, memory.tables.edges, matrix, int32s, int32s)
     with contextlib.suppress(OSError):
         get_cache_marker().touch()

@@ -67,7 +67,7 @@ class Executor:
     def process_inputs(self, steps: Records, messages: Records, now_ns: int) -> tuple[Records, Records]:
         """Return the steps that are now complete, and the messages to send. This sets the `bits` of `steps`."""
         memory, numbers = self._memory, steps["run"].copy()
-        memory.counters.now_ns = now_ns
+        memory.counters["now_ns"] = now_ns
         for rows in (steps, messages):
             rows["run"] = self._sorted_indices[self._sorted_numbers.searchsorted(rows["run"])]
         self._check_indices(steps, messages)

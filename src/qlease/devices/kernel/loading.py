@@ -1,17 +1,19 @@
 """Converts a run's plan to the records of a kernel."""
 
 from collections.abc import Iterable, Sequence
-from itertools import chain
+from itertools import accumulate, chain
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
+from qlease.devices.kernel import graph_rows
 from qlease.devices.kernel import tables as records
+from qlease.devices.kernel.memory import view_bytes
 from qlease.devices.kernel.tables import Records
 from qlease.model.fidelity import convert_to_werner
 from qlease.model.frame import FrameGraph
-from qlease.model.part_graph import MEASUREMENT, REMOTE, Role, decode_part_graph
+from qlease.model.part_graph import Role, decode_part_graph
 from qlease.model.settings import Settings
 from qlease.model.swapping import Swapping, choose_generation_step, choose_swapping
 from qlease.model.testbed import Testbed
@@ -23,6 +25,7 @@ _frame_decoder = msgspec.msgpack.Decoder(FrameGraph)
 _COMMITTED = 4
 # The ledger computes a fidelity in another order, so its last digits may differ from the kernel's.
 _FIDELITY_MARGIN = 1e-12
+_MAX_KEY = np.iinfo(np.int64).max
 
 
 def _view_int32(column: memoryview) -> Records:
@@ -53,16 +56,16 @@ def load_plan(testbed: Testbed, settings: Settings, plan: RunPlan) -> RunTables:
     routes, stops = build_routes(testbed, chain.from_iterable(plan.placement.routes), swapping)
     routes["round_count"] = list(chain.from_iterable(plan.placement.purification_rounds)) or 0
     header = (plan.operation_count, plan.executions, plan.execution_path_ns, graph.defers_corrections, swapping)
-    run = RunTables(*header, graph.rows, graph.edges, routes, stops, graph.list_arrivals())
-    run = run._replace(max_age_ns=compute_max_age_ns(testbed, plan.lifetime_ns))
+    max_age_ns = compute_max_age_ns(testbed, plan.lifetime_ns)
+    run = RunTables(*header, graph.rows, graph.edges, routes, stops, graph.list_arrivals(), max_age_ns=max_age_ns)
     if not plan.has_frame:
         return run
     frame = RunFrame(plan)
-    run.rows["frame_source"] = frame.sources[run.rows["operation"]]
+    run.rows["frame_source"] = frame.sources.take(run.rows["operation"])
     # Only an operation that waits for the frame needs its times.
-    is_waiting = np.append(run.rows["roles"] & Role.APPLIES_FRAME > 0, False)
-    if not is_waiting.any():
+    if not (is_waiting := graph.roles & Role.APPLIES_FRAME > 0).any():
         return run
+    is_waiting = np.append(is_waiting, False)
     targets = graph.find_rows(frame.output_parts, frame.output_operations)
     nodes, edges = frame.build_tables(np.where(is_waiting[targets], targets, -1))
     numbers, sources, _ = frame.list_committed_sources()
@@ -91,21 +94,25 @@ def list_first_inputs(rows: Records, edges: Records) -> Records:
 
 
 class RunFrame:
-    """The frame of a plan that has one. `output_parts` has the two parts of each output, or -1 for a repeated one."""
+    """The frame of a plan that has one."""
 
     def __init__(self, plan: RunPlan) -> None:
         self._plan = plan
         self._graph = graph = _frame_decoder.decode(plan.frame)
         self.sources = _view_int32(graph.source_nodes)
         self.output_operations = _view_int32(graph.output_operations)
-        first_parts, second_parts = _view_int32(graph.output_first_parts), _view_int32(graph.output_second_parts)
-        self.output_parts = np.stack((first_parts, np.where(second_parts == first_parts, -1, second_parts)))
+
+    @property
+    def output_parts(self) -> Records:
+        """The two parts of each output, or -1 for a repeated one."""
+        first, second = _view_int32(self._graph.output_first_parts), _view_int32(self._graph.output_second_parts)
+        return np.array((first, np.where(second == first, -1, second)))
 
     def build_tables(self, targets: Records) -> tuple[Records, Records]:
         """Return the nodes and the edges. `targets` has the shape of `output_parts`."""
         graph, starts = self._graph, _view_int32(self._graph.edge_starts)
         nodes, edges = np.zeros(len(starts) - 1, records.FRAME_NODE), np.zeros(starts[-1], records.EDGE)
-        nodes["first_edge"], nodes["edge_count"] = starts[:-1], np.diff(starts)
+        nodes["first_edge"], nodes["edge_count"] = starts[:-1], starts[1:] - starts[:-1]
         nodes["input_count"], nodes["operation"] = _view_int32(graph.input_counts), -1
         outputs = nodes[len(nodes) - len(self.output_operations) :]
         outputs["operation"], (outputs["first_target"], outputs["second_target"]) = self.output_operations, targets
@@ -128,27 +135,30 @@ class _RunGraph:
         self._plan = plan
         self._graphs = graphs = [decode_part_graph(part.graph) for part in plan.parts]
         self.defers_corrections = all(graph.defers_corrections for graph in graphs)
-        self._row_counts = np.array([len(graph.roles) for graph in graphs])
-        self._first_rows = self._row_counts.cumsum() - self._row_counts
-        self.rows = rows = np.zeros(self._row_counts.sum(), records.ROW)
-        parts = np.array([part.part for part in plan.parts]).repeat(self._row_counts)
-        operations, kinds = self._join_columns("operations"), self._join_columns("kinds")
-        rows["operation"], rows["kind"], rows["rank"] = operations, kinds, self._join_columns("ranks")
-        rows["roles"] = roles = self._join_columns("roles", np.uint8)
-        rows["path_ns"] = self._join_columns("remaining_path_ns", np.int64)
-        rows["input_count"] = self._join_columns("predecessor_counts") + (roles & Role.APPLIES_FRAME > 0)
-        rows["processor"] = np.array(plan.placement.processors)[parts]
+        processors, row_counts = plan.placement.processors, [len(graph.roles) for graph in graphs]
+        self._first_rows = [0, *accumulate(row_counts[:-1])]
+        parts = np.zeros((len(graphs), graph_rows.PART_COLUMN_COUNT), np.int64)
+        for index, (part, row_count) in enumerate(zip(plan.parts, row_counts, strict=True)):
+            spec = testbed.processors[processor := processors[part.part]]
+            durations_ns = spec.gate_duration_ns, spec.measurement_duration_ns
+            parts[index] = row_count, part.part * plan.operation_count, processor, *durations_ns
+        self.rows = rows = np.zeros(sum(row_counts), records.ROW)
         # Ascending, and followed by a key that no row has.
-        self._row_keys = np.append(parts * plan.operation_count + operations, np.iinfo(np.int64).max)
-        specs = [testbed.processors[processor] for processor in plan.placement.processors]
-        durations_ns = np.array([(spec.gate_duration_ns, spec.measurement_duration_ns) for spec in specs])
-        rows["duration_ns"] = durations_ns[parts, (kinds == MEASUREMENT).view(np.uint8)]
-        rows["duration_ns"][self._join_row_columns("delay_rows")] = self._join_columns("delay_durations_ns", np.int64)
-        self.edges = self._build_edges()
-        route_counts = np.array([0, *map(len, plan.placement.routes)])
-        edge_indices = np.maximum((kinds - REMOTE) // 2 + 1, 0)
-        rows["first_route"] = (route_counts.cumsum() - route_counts)[edge_indices]
-        rows["route_count"] = route_counts[edge_indices]
+        self._row_keys = np.empty(len(rows) + 1, np.int64)
+        self._row_keys[-1] = _MAX_KEY
+        route_starts = np.array([0, *accumulate(map(len, plan.placement.routes))], np.int64)
+        columns = self._join_columns("operations", "kinds", "ranks", "predecessor_counts").reshape(4, len(rows))
+        self.roles = self._join_columns("roles", dtype=np.uint8)
+        paths_ns = self._join_columns("remaining_path_ns", dtype=np.int64)
+        graph_rows.fill_rows(rows, self._row_keys, parts, route_starts, columns, self.roles, paths_ns)
+        steps = self._join_columns("successor_steps")
+        self.edges = np.zeros(len(steps), records.EDGE)
+        graph_rows.fill_edges(rows, self.edges, parts, self._join_columns("successor_starts"), steps)
+        if any(graph.delay_rows for graph in graphs):
+            delays_ns = self._join_columns("delay_durations_ns", dtype=np.int64)
+            rows["duration_ns"][self._join_row_columns("delay_rows")] = delays_ns
+        if any(graph.signal_rows for graph in graphs):
+            self._add_signal_edges()
 
     def find_rows(self, parts: Records, operations: Records) -> Records:
         """Return the row of each operation in its part, or -1 if it has none."""
@@ -158,43 +168,36 @@ class _RunGraph:
 
     def list_arrivals(self) -> Records:
         """Return the execution and the row of each edge from a committed operation."""
-        parts = self._plan.parts
+        count, parts = self._plan.operation_count, self._plan.parts
         numbers = np.fromiter(chain.from_iterable(part.arrivals for part in parts), np.int64)
-        executions, operations = np.divmod(numbers, self._plan.operation_count)
-        rows = self.find_rows(np.repeat([part.part for part in parts], [len(p.arrivals) for p in parts]), operations)
-        arrivals: Records = np.stack((executions, rows), axis=1)[rows >= 0]
-        return arrivals
+        part_numbers = np.array([part.part for part in parts]).repeat([len(part.arrivals) for part in parts])
+        arrivals = np.empty((len(numbers), 2), np.int64)
+        arrivals[:, 0], arrivals[:, 1] = numbers // count, self.find_rows(part_numbers, numbers % count)
+        return arrivals.compress(arrivals[:, 1] >= 0, axis=0)
 
-    def _join_columns(self, name: str, dtype: type = np.int32) -> Records:
-        return np.frombuffer(b"".join([getattr(graph, name) for graph in self._graphs]), dtype)
+    def _join_columns(self, *names: str, dtype: type = np.int32) -> Records:
+        columns = [getattr(graph, name) for name in names for graph in self._graphs]
+        return np.frombuffer(bytearray().join(columns), dtype)
 
     def _join_row_columns(self, name: str) -> Records:
         """Join columns that list rows of their own part."""
         lengths = [len(getattr(graph, name)) // 4 for graph in self._graphs]
-        rows: Records = self._join_columns(name) + self._first_rows.repeat(lengths)
+        rows: Records = self._join_columns(name) + np.repeat(self._first_rows, lengths)
         return rows
 
-    def _build_edges(self) -> Records:
-        """Return the edges within parts and the signals between them, by source row, and index them in `rows`."""
-        rows, counts = self.rows, np.concatenate([np.diff(_view_int32(g.successor_starts)) for g in self._graphs])
-        sources = np.arange(len(rows)).repeat(counts)
-        first_rows, row_counts = (
-            column.repeat(self._row_counts)[sources] for column in (self._first_rows, self._row_counts)
-        )
-        steps, targets = np.divmod(sources - first_rows + self._join_columns("successor_steps"), row_counts)
-        edges = np.zeros(len(sources), records.EDGE)
-        edges["step"], edges["target"] = steps, first_rows + targets
-        if len(signal_rows := self._join_row_columns("signal_rows")):
-            signals = np.zeros(len(signal_rows), records.EDGE)
-            numbers = rows["operation"][signal_rows] + self._join_columns("signal_steps")
-            signals["step"], operations = np.divmod(numbers, self._plan.operation_count)
-            signals["target"], signals["is_signal"] = self.find_rows(self._join_columns("signal_parts"), operations), 1
-            has_target = signals["target"] >= 0
-            sources = np.append(sources, signal_rows[has_target])
-            edges = np.append(edges, signals[has_target]).astype(records.EDGE)[sources.argsort(kind="stable")]
-            counts = np.bincount(sources, minlength=len(rows))
+    def _add_signal_edges(self) -> None:
+        """Insert the edges between parts, so that all edges stay ordered by their source row."""
+        rows, signal_rows = self.rows, self._join_row_columns("signal_rows")
+        signals = np.zeros(len(signal_rows), records.EDGE)
+        numbers = rows["operation"][signal_rows] + self._join_columns("signal_steps")
+        signals["step"], operations = np.divmod(numbers, self._plan.operation_count)
+        signals["target"], signals["is_signal"] = self.find_rows(self._join_columns("signal_parts"), operations), 1
+        has_target = signals["target"] >= 0
+        sources = np.append(np.arange(len(rows)).repeat(rows["edge_count"]), signal_rows[has_target])
+        edges = np.concatenate((view_bytes(self.edges), view_bytes(signals)[has_target]))
+        self.edges = edges.take(sources.argsort(kind="stable")).view(records.EDGE)
+        counts = np.bincount(sources, minlength=len(rows))
         rows["first_edge"], rows["edge_count"] = counts.cumsum() - counts, counts
-        return edges
 
 
 def build_routes(testbed: Testbed, processors: Iterable[Sequence[int]], swapping: Swapping) -> tuple[Records, Records]:

@@ -1,5 +1,6 @@
 """Allocates a kernel's arrays, and grows them when it stops for lack of space."""
 
+import functools
 from collections.abc import Sequence
 from typing import Any, Final
 
@@ -28,12 +29,18 @@ _POOLS: Final = {
     "attempts": ("next_free", "free_attempt"),
     "open_steps": ("key", "free_step"),
 }
+_EMPTY_RUN: Final = dict.fromkeys(records.RUN.names or (), 0)
 _SEGMENTED: Final = ("runs", "rows", "edges", "frame_nodes", "routes", "stops")
+
+
+@functools.cache
+def _get_opaque_type(size: int) -> np.dtype[Any]:
+    return np.dtype(f"V{size}")
 
 
 def view_bytes(array: Records) -> Records:
     """NumPy copies records field by field, and opaque items many times faster."""
-    return array.view(f"V{array.itemsize}")
+    return array.view(_get_opaque_type(array.itemsize))
 
 
 def copy_records(array: Records) -> Records:
@@ -65,13 +72,13 @@ class KernelMemory:
             self._has_inputs |= needs_inputs
             self._resize_hops(len(self.tables.hops), max(hop_count + 1, stop_count))
         hop_count, credit_count = self.tables.hops.shape[1] - 1, self.tables.credits.shape[1]
-        self.counters.headroom = compute_headroom(hop_count, self._max_port_count, credit_count)
+        self.counters["headroom"] = compute_headroom(hop_count, self._max_port_count, credit_count)
 
     def create_run(self, **fields: float) -> int:
         """Return the index of a new record of `runs`."""
         run = self._allocate("runs", 1)
         self._segments[run] = [("runs", run, run + 1)]
-        values = dict.fromkeys(records.RUN.names or (), 0) | {"version": self.tables.runs[run].version} | fields
+        values = _EMPTY_RUN | {"version": self.tables.runs["version"][run]} | fields
         self.tables.runs[run] = tuple(values.values())
         return run
 
@@ -87,9 +94,9 @@ class KernelMemory:
     def free_run(self, run: int) -> None:
         """A run with joins keeps its record until enough of those have gathered to pay for a pass over the table."""
         runs, (record_segment, *segments) = self.tables.runs, self._segments.pop(run)
-        runs[run].number = -1
-        (self._stopped_segments if runs[run].join_count else segments).append(record_segment)
-        self._stopped_join_count += int(runs[run].join_count)
+        runs["number"][run], join_count = -1, runs["join_count"].item(run)
+        (self._stopped_segments if join_count else segments).append(record_segment)
+        self._stopped_join_count += join_count
         if self._stopped_join_count * _MAX_SCANNED_ENTRIES_PER_JOIN >= len(self.tables.joins):
             remove_stopped_joins(self.tables)
             segments, self._stopped_segments, self._stopped_join_count = segments + self._stopped_segments, [], 0
@@ -99,7 +106,9 @@ class KernelMemory:
     def take_output(self, name: str) -> Records:
         """Return the rows of the output `name` since the last call."""
         counter = _OUTPUTS[name]
-        rows = getattr(self.tables, name)[: self.counters[counter]]
+        rows: Records = getattr(self.tables, name)[: self.counters[counter]]
+        if not len(rows):
+            return rows
         taken = copy_records(rows)
         rows.view(np.uint8).fill(0)
         self.counters[counter] = 0
@@ -107,18 +116,18 @@ class KernelMemory:
 
     def provide_headroom(self) -> None:
         """Make `has_headroom` true."""
-        counters, headroom = self.counters, int(self.counters.headroom)
+        counters, headroom = self.counters, int(self.counters["headroom"])
         for name, counter in _OUTPUTS.items():
             if counters[counter] + headroom > len(getattr(self.tables, name)):
                 self._resize(name, 2 * (counters[counter] + headroom))
         for name, (_, counter) in _POOLS.items():
             if counters[f"{counter}_count"] < (headroom if name == "nodes" else 1):
                 self._grow_pool(name, headroom)
-        if 2 * (counters.join_count + headroom) > len(self.tables.joins):
+        if 2 * (counters["join_count"] + headroom) > len(self.tables.joins):
             joins = np.zeros(4 << int(counters.join_count + headroom).bit_length() - 1, records.JOIN)
             copy_joins(self.tables.joins, joins)
             self.tables.joins = joins
-        if counters.random_index + headroom > len(self.tables.randoms):
+        if counters["random_index"] + headroom > len(self.tables.randoms):
             # The unused numbers stay first, so no result depends on when the arrays grew.
             unused, drawn = (
                 self.tables.randoms[counters.random_index :],

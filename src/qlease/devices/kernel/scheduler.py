@@ -71,21 +71,25 @@ class Scheduler:
             execution_path_ns=tables.execution_path_ns,
             defers_corrections=tables.defers_corrections,
             **convert_swapping(tables.swapping),
-            max_age_ns=min(tables.max_age_ns, int(self._counters.max_age_ns)),
+            max_age_ns=min(tables.max_age_ns, int(self._counters["max_age_ns"])),
             row_count=len(tables.rows),
             route_count=len(tables.routes),
             frame_node_count=len(tables.frame_nodes),
         )
-        for name in ("row", "edge", "route", "stop", "frame_node", "frame_edge"):
-            offset = memory.store_segment(
-                run, "edges" if name == "frame_edge" else f"{name}s", getattr(tables, f"{name}s")
-            )
-            memory.tables.runs[run][f"first_{name}"] = offset
+        for field, array_name, content in (
+            ("first_row", "rows", tables.rows),
+            ("first_edge", "edges", tables.edges),
+            ("first_route", "routes", tables.routes),
+            ("first_stop", "stops", tables.stops),
+            ("first_frame_node", "frame_nodes", tables.frame_nodes),
+            ("first_frame_edge", "edges", tables.frame_edges),
+        ):
+            if len(content):
+                memory.tables.runs[field][run] = memory.store_segment(run, array_name, content)
         memory.allow_hop_count(int(tables.routes["hop_count"].max(initial=1)), tables.swapping.quality is not None)
         start_ns = self._convert_input_time(time_ns)
-        while len(inputs):
+        while len(inputs := inputs[scheduling.add_initial_inputs(memory.tables, run, inputs, start_ns) :]):
             memory.provide_headroom()
-            inputs = inputs[scheduling.add_initial_inputs(memory.tables, run, inputs, start_ns) :]
         if self._settings.is_pooling:
             self._pool_links[run] = np.setdiff1d(tables.stops["link"], [-1]).astype(np.int64)
             self._change_pools(run, self._pool_links[run], 1, start_ns)

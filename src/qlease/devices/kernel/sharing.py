@@ -134,8 +134,10 @@ class BackboneScheduler(Scheduler):
         first, self._next_bucket = max(self._next_bucket, limit - BUCKET_COUNT // 2), limit
         buckets, processors = np.arange(first, limit), tables.processors
         used_counts = (processors["slot_count"] - processors["free_count"]).astype(np.int16)
+        # With `mode="wrap"`, NumPy would take time in proportion to the indices, which grow with network time.
+        peaks = tables.slot_use.take(buckets % BUCKET_COUNT, axis=1)
         is_recorded = buckets <= processors["last_bucket"][:, None]
-        return first, np.where(is_recorded, tables.slot_use.take(buckets, axis=1, mode="wrap"), used_counts[:, None])
+        return first, np.where(is_recorded, peaks, used_counts[:, None])
 
     def take_schedule(self) -> Schedule:
         schedule = super().take_schedule()

@@ -10,7 +10,7 @@ from qlease.devices.kernel.sharing import BackboneScheduler
 from qlease.devices.kernel.tables import NEVER_NS
 from qlease.devices.messages import BackbonePart, ChannelMessage, LinkShares
 from qlease.devices.region.control import Controller
-from qlease.devices.region.grouping import group_rows, pack_group
+from qlease.devices.region.grouping import NO_ROWS, pack_groups, select_rows
 from qlease.protocol.reports import RunPlan
 
 
@@ -25,6 +25,10 @@ class BackboneController(Controller[BackboneScheduler]):
         self._worker_parents = np.array(
             [layout.parent_workers.get(index, worker) for index in range(layout.worker_count)]
         )
+        self._has_own_executors = worker in layout.processor_controllers
+        self._region_processors = {
+            region: np.flatnonzero(self._processor_controllers == region) for region in layout.regional_controllers
+        }
         # By region: its runs. A region without any stays until it has been told so.
         self._region_runs: dict[int, set[int]] = {}
         self._turn_due_ns = NEVER_NS
@@ -53,27 +57,23 @@ class BackboneController(Controller[BackboneScheduler]):
     def _send_schedule(self, schedule: Schedule) -> None:
         """No later input takes effect before the time that the regions are told."""
         self.scheduler.skip_idle_time(self._get_horizon_ns())
-        steps, local_rows = (
-            dict(group_rows(rows, self._worker_parents[rows["worker"]])) for rows in (schedule.steps, schedule.locals)
-        )
-        slots = dict(group_rows(schedule.slots, self._processor_controllers[schedule.slots["processor"]]))
-        periods = dict(group_rows(schedule.periods, self._link_controllers[schedule.periods["link"]]))
         real_ns, clock_ns = self._events.real_ns, self._events.real_ns - self._events.offset_ns
-        own_rows = steps.get(self._worker, schedule.steps[:0]), local_rows.get(self._worker, schedule.locals[:0])
-        self._send_rows(real_ns, clock_ns, *own_rows)
-        first_bucket, slot_use = self.scheduler.take_slot_use()
+        steps, local_rows, slots, periods = schedule.steps, schedule.locals, schedule.slots, schedule.periods
+        parents = [self._worker_parents.take(rows["worker"]) for rows in (steps, local_rows)]
+        if self._has_own_executors:
+            own_rows = map(select_rows, (steps, local_rows), (workers == self._worker for workers in parents))
+            self._send_rows(real_ns, clock_ns, *own_rows)
+        regions = (*parents, self._processor_controllers[slots["processor"]], self._link_controllers[periods["link"]])
+        blocks = [
+            pack_groups(rows, keys, self._worker_count)
+            for rows, keys in zip((steps, local_rows, slots, periods), regions, strict=True)
+        ]
+        (first_bucket, slot_use), announced_ns = self.scheduler.take_slot_use(), self.scheduler.time_ns
         for region, runs in sorted(self._region_runs.items()):
-            self.backlog.add_rows(region, len(steps.get(region, ())), len(local_rows.get(region, ())))
-            step_block, local_block, slot_block, period_block = (
-                pack_group(rows, region) for rows in (steps, local_rows, slots, periods)
-            )
-            fields = (step_block, local_block, slot_block, period_block, self.scheduler.time_ns, sorted(runs))
-            self._send_part(
-                region,
-                BackbonePart(
-                    real_ns, clock_ns, *fields, first_bucket, slot_use[self._processor_controllers == region].tobytes()
-                ),
-            )
+            step_block, local_block, slot_block, period_block = (groups.get(region, NO_ROWS) for groups in blocks)
+            fields = (step_block, local_block, slot_block, period_block, announced_ns, sorted(runs), first_bucket)
+            region_use = slot_use.take(self._region_processors[region], axis=0).tobytes()
+            self._send_part(region, BackbonePart(real_ns, clock_ns, *fields, region_use))
             if not runs:
                 del self._region_runs[region]
         self._turn_due_ns = real_ns + self._pacing.tick_ns if self._region_runs else NEVER_NS

@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Final, Generic, TypeVar
 
-import numpy as np
 from msgspec.structs import replace
 
 from qlease.devices.backpressure import BacklogEstimator
@@ -15,13 +14,11 @@ from qlease.devices.kernel.loading import load_plan
 from qlease.devices.kernel.scheduler import Schedule, Scheduler
 from qlease.devices.kernel.tables import NEVER_NS, RESERVATION_ROW, Records
 from qlease.devices.messages import BackbonePart, ChannelMessage, RunReady, SchedulePart
-from qlease.devices.open_report import ROW_TYPE
 from qlease.devices.region import tracing
-from qlease.devices.region.grouping import group_rows, pack_group, select_rows
+from qlease.devices.region.grouping import NO_ROWS, pack_groups, select_rows
+from qlease.devices.region.reporting import report_heralds
 from qlease.model.time_units import MILLISECOND
-from qlease.protocol.report_codec import RowKind
 from qlease.protocol.reports import ReadyReport, RunPlan
-from qlease.protocol.row_blocks import RowBlock
 
 # About 10 ms of work, after which a turn's messages leave.
 MAX_EVENTS_PER_TURN: Final = 32_768
@@ -58,11 +55,12 @@ class Controller(Generic[SchedulerT]):
     ) -> None:
         self._host = host
         self._worker = worker
+        self._worker_count = host.layout.worker_count
         self._events = host.events
         self._send_message = send_message
         self._pacing = host.pacing
         self.backlog = BacklogEstimator(host.events)
-        self._herald_count = self._pause_ns = self._rested_ns = 0
+        self._herald_count = self._pause_ns = self._idle_until_ns = 0
         seed = host.random.getrandbits(64)
         self.scheduler = scheduler_type(
             host.testbed, host.layout.settings, host.layout.processor_workers, seed, host.is_tracing
@@ -122,15 +120,19 @@ class Controller(Generic[SchedulerT]):
 
     def get_next_due_ns(self) -> int:
         """Return the network time of the next turn."""
-        return max(self._events.real_ns if self._startable else self._get_turn_due_ns(), self._rested_ns)
+        if self.copier.is_behind():
+            return NEVER_NS
+        return max(self._events.real_ns if self._startable else self._get_turn_due_ns(), self._idle_until_ns)
 
     def advance(self) -> None:
-        if self._events.real_ns >= self._rested_ns:
+        if self._events.real_ns >= self._idle_until_ns and not self.copier.is_behind():
             self._run_turn()
 
     def record_turn(self, busy_ns: int) -> None:
         """Take the duration of a turn of the worker that has just ended."""
-        self._rested_ns = max(self._rested_ns, self._events.real_ns) + round(busy_ns * (1 / MAX_BUSY_FRACTION - 1))
+        self._idle_until_ns = max(self._idle_until_ns, self._events.real_ns) + round(
+            busy_ns * (1 / MAX_BUSY_FRACTION - 1)
+        )
 
     def _run_turn(self) -> None:
         host, events = self._host, self._events
@@ -164,7 +166,7 @@ class Controller(Generic[SchedulerT]):
         pacing, end_ns = self._pacing, self.scheduler.next_event_ns + self._pacing.tick_ns
         max_backlog_ns = max(pacing.lookahead_ns - pacing.pause_lead_ns - pacing.tick_ns, 0) // BACKLOG_WAIT_COUNT
         due_ns = max(end_ns - pacing.lookahead_ns, self.backlog.drained_ns - max_backlog_ns)
-        return due_ns if end_ns <= self._get_limit_ns() and not self.copier.is_behind() else NEVER_NS
+        return due_ns if end_ns <= self._get_limit_ns() else NEVER_NS
 
     def _get_limit_ns(self) -> int:
         """Return the network time beyond which events depend on a message that has not arrived."""
@@ -201,26 +203,14 @@ class Controller(Generic[SchedulerT]):
             self._events.read_clock()
 
     def _report_heralds(self, records: Records) -> None:
-        host, offset_ns = self._host, self._events.offset_ns
-        copies, reservations = [], []
-        if (is_reservation := records["kind"] == RESERVATION_ROW).any():
+        reservations = []
+        if self._host.layout.settings.is_pooling:
+            is_reservation = records["kind"] == RESERVATION_ROW
             reservations = records[["run", "key", "position", "sequence"]][is_reservation].tolist()
             records = select_rows(records, ~is_reservation)
-        for shard, group in group_rows(records, records["run"] % host.layout.shard_count):
-            session, is_herald = host.sessions[shard], group["kind"] <= RowKind.LOST_HERALD
-            first_ns, last_ns = (int(group["time_ns"][index]) - offset_ns for index in (0, -1))
-            due_ns = min(first_ns, last_ns - self._pacing.report_wait_ns)
-            rows, end_rows = np.zeros(len(group), ROW_TYPE), b""
-            for field in ("run", "key", "kind", "value", "position", "link", "sequence", "storage_ns"):
-                rows[field] = group[field]
-            rows["time_us"] = (group["time_ns"] - offset_ns) // 1000
-            if not is_herald.all():
-                end_rows, rows = select_rows(rows, ~is_herald).tobytes(), select_rows(rows, is_herald)
-            session.queue_rows(partial(session.append_end_rows, end_rows, last_ns), due_ns)
-            if len(rows):
-                copies.append(session.add_heralds(shard, rows.tobytes(), last_ns // 1000))
+        copies = report_heralds(self._host, records) if len(records) else []
         for run, key, position, sequence in reservations:
-            host.runs[run].session.add_reservation(ReadyReport(run, key, pair=(position // 2, sequence)))
+            self._host.runs[run].session.add_reservation(ReadyReport(run, key, pair=(position // 2, sequence)))
         if copies:
             self.copier.add_batch(copies)
 
@@ -230,10 +220,11 @@ class Controller(Generic[SchedulerT]):
 
     def _send_rows(self, time_ns: int, clock_ns: int, steps: Records, local_rows: Records) -> None:
         """Send the rows to their executors. The first two arguments are those of `SchedulePart`."""
-        groups = [dict(group_rows(rows, rows["worker"])) for rows in (steps, local_rows)]
-        for worker in sorted(groups[0].keys() | groups[1].keys()):
-            self.backlog.add_rows(worker, *(len(rows.get(worker, ())) for rows in groups))
-            self._send_part(worker, SchedulePart(time_ns, clock_ns, *(pack_group(rows, worker) for rows in groups)))
+        worker_count = self._worker_count
+        step_blocks, local_blocks = (pack_groups(rows, rows["worker"], worker_count) for rows in (steps, local_rows))
+        for worker in sorted(step_blocks.keys() | local_blocks.keys()):
+            part = SchedulePart(time_ns, clock_ns, step_blocks.get(worker, NO_ROWS), local_blocks.get(worker, NO_ROWS))
+            self._send_part(worker, part)
 
     def _send_part(self, worker: int, part: SchedulePart | BackbonePart) -> None:
         """No other worker learns of a pair before its herald is stored. A region needs the backbone's time anyway."""
@@ -242,6 +233,7 @@ class Controller(Generic[SchedulerT]):
             if are_heralds_stored:
                 self._send_message(worker, part)
             elif isinstance(part, BackbonePart):
-                self._send_message(worker, replace(part, steps=RowBlock(), locals=RowBlock()))
+                self._send_message(worker, replace(part, steps=NO_ROWS, locals=NO_ROWS))
 
+        self.backlog.add_rows(worker, part.steps.row_count, part.locals.row_count)
         self.copier.call_when_stored(send_part)

@@ -14,7 +14,7 @@ from qlease.devices.kernel.tables import Records
 from qlease.devices.messages import SchedulePart
 from qlease.devices.pacing import EXECUTOR_HOLD_SHARE, MAX_LEAD_STALL_NS, RELAY_HOLD_SHARE
 from qlease.devices.region import reporting, tracing
-from qlease.devices.region.grouping import group_rows, select_rows
+from qlease.devices.region.grouping import group_rows, select_rows, sort_rows
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
 from qlease.model.timing import compute_max_age_ns, compute_usable_lifetime_ns
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
@@ -101,7 +101,7 @@ class StepProcessor:
         if not (is_started := executor.mark_started(messages)).all():
             # The frame that a tracker has rebuilt can arrive before this worker's lease.
             early = select_rows(messages, ~is_started)
-            for run, rows in group_rows(early, early["run"]):
+            for run, rows in group_rows(early, early["run"]).items():
                 host.defer(run, partial(self.add_messages, rows.tobytes()))
             messages = select_rows(messages, is_started)
         completed, outgoing = executor.process_inputs(steps, messages, self._events.real_ns)
@@ -175,7 +175,9 @@ class StepProcessor:
 
     def _send_messages(self, messages: Records) -> None:
         if len(messages):
-            rows = {worker: group.tobytes() for worker, group in group_rows(messages, messages["worker"])}
+            messages, groups = sort_rows(messages, messages["worker"].astype(np.uint16))
+            content, size = messages.tobytes(), messages.itemsize
+            rows = {worker: content[size * start : size * stop] for worker, start, stop in groups}
             self._host.relay.send_rows(rows, self._compute_hold_ns(messages, RELAY_HOLD_SHARE))
 
     def _compute_hold_ns(self, messages: Records, share: float) -> int:

@@ -1,6 +1,7 @@
-"""Appends an executor's finished operations to the open reports of their shards."""
+"""Appends a controller's heralds and an executor's finished operations to the open reports of their shards."""
 
 from collections.abc import Iterator
+from functools import partial
 
 import numpy as np
 
@@ -10,11 +11,34 @@ from qlease.devices.kernel.execution import CORRECTION_BIT
 from qlease.devices.kernel.memory import view_bytes
 from qlease.devices.kernel.tables import Records
 from qlease.devices.open_report import ROW_TYPE, OpenReport
-from qlease.devices.region.grouping import group_rows, select_rows
+from qlease.devices.region.grouping import group_rows, select_rows, sort_rows
 from qlease.devices.shard_session import ShardSession
 from qlease.devices.trace import LocalTrace
-from qlease.protocol.report_codec import RowKind
+from qlease.protocol.herald_copies import HeraldCopy
+from qlease.protocol.report_codec import ROW, RowKind
 from qlease.protocol.reports import ATTEMPT_BITS, NUMBER_BITS
+
+
+def report_heralds(host: DeviceHost, records: Records) -> list[HeraldCopy]:
+    """Queue `HERALD_ROW` records, which are in order of time. Return the copies of the heralds among them."""
+    shards = (records["run"] % host.layout.shard_count).astype(np.uint16)
+    records, groups = sort_rows(records, shards)
+    rows, times_ns = np.zeros(len(records), ROW_TYPE), records["time_ns"] - host.events.offset_ns
+    for field in ("run", "key", "kind", "value", "position", "link", "sequence", "storage_ns"):
+        rows[field] = records[field]
+    rows["time_us"] = times_ns // 1000
+    is_herald, copies = records["kind"] <= RowKind.LOST_HERALD, []
+    heralds, ends = (select_rows(rows, mask).tobytes() for mask in (is_herald, ~is_herald))
+    herald_counts, herald_start = is_herald.cumsum(), 0
+    for shard, start, stop in groups:
+        session, last_ns, herald_stop = host.sessions[shard], times_ns.item(stop - 1), herald_counts.item(stop - 1)
+        end_rows = ends[ROW.size * (start - herald_start) : ROW.size * (stop - herald_stop)]
+        due_ns = min(times_ns.item(start), last_ns - host.pacing.report_wait_ns)
+        session.queue_rows(partial(session.append_end_rows, end_rows, last_ns), due_ns)
+        if herald_rows := heralds[ROW.size * herald_start : ROW.size * herald_stop]:
+            copies.append(session.add_heralds(shard, herald_rows, last_ns // 1000))
+        herald_start = herald_stop
+    return copies
 
 
 def report_local_rows(host: DeviceHost, rows: Records) -> None:
@@ -23,7 +47,7 @@ def report_local_rows(host: DeviceHost, rows: Records) -> None:
         host, rows["run"] << NUMBER_BITS | rows["number"], rows["finished_ns"], rows["finished_ns"]
     )
     if host.is_tracing:
-        for run, group in group_rows(rows, rows["run"]):
+        for run, group in group_rows(rows, rows["run"]).items():
             ends_ns = group["finished_ns"].tolist()
             _trace_local_operations(host, run, group["number"].tolist(), ends_ns, max(ends_ns))
 
