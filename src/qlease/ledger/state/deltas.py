@@ -30,7 +30,8 @@ from qlease.model.program import Placement
 from qlease.protocol.compression import compress_bytes, decompress_frame
 from qlease.protocol.row_blocks import RowBlock, pack_row_block, unpack_row_block
 
-_COMPRESSION_LEVEL: Final = -1
+# This halves even the row blocks. A byte costs the leader about 9 ns for each follower; see journal/leader-cost.md.
+_COMPRESSION_LEVEL: Final = -2
 # The large tables of a `HistoryRecord`, with the sizes of their rows. All but the last belong to the results.
 _HISTORY_ROW_SIZES: Final = {
     "results": RESULT_ROW.itemsize,
@@ -63,17 +64,13 @@ class _ProgramDelta(msgspec.Struct, array_like=True, gc=False):
     placement: bytes | None
 
 
-class _Changes(msgspec.Struct, array_like=True):
+class _Delta(msgspec.Struct, array_like=True):
     """`record` lacks the programs, and `cached_keys` names the program blobs in memory."""
 
     record: bytes
     program_ids: list[str]
     programs: list[_ProgramDelta]
     cached_keys: list[str]
-
-
-class _Delta(msgspec.Struct, array_like=True):
-    compressed_changes: memoryview
     blocks: list[RowBlock]
 
 
@@ -101,7 +98,6 @@ class _MirroredProgram:
 _NO_MARK: Final = _Mark()
 _encoder = msgspec.msgpack.Encoder()
 _delta_decoder = msgspec.msgpack.Decoder(_Delta)
-_changes_decoder = msgspec.msgpack.Decoder(_Changes)
 _program_decoder = msgspec.msgpack.Decoder(LiveProgramRecord)
 _placement_decoder: msgspec.msgpack.Decoder[Placement | None] = msgspec.msgpack.Decoder(Placement | None)
 _shard_decoder = msgspec.msgpack.Decoder(ShardRecord)
@@ -119,9 +115,11 @@ class DeltaWriter:
             for program_id, mark in self._marks.items()
             if mark != (old_mark := old_marks.get(program_id, _NO_MARK))
         ]
-        changes = _Changes(_encoder.encode(replace(record, programs={})), list(programs), program_deltas, cached_keys)
-        compressed_changes = memoryview(compress_bytes(_encoder.encode(changes), _COMPRESSION_LEVEL))
-        return _encoder.encode(_Delta(compressed_changes, list(map(pack_row_block, new_rows, _ROW_SIZES))))
+        blocks = list(map(pack_row_block, new_rows, _ROW_SIZES))
+        delta = _Delta(
+            _encoder.encode(replace(record, programs={})), list(programs), program_deltas, cached_keys, blocks
+        )
+        return compress_bytes(_encoder.encode(delta), _COMPRESSION_LEVEL)
 
 
 class StateMirror:
@@ -142,10 +140,9 @@ class StateMirror:
 
     def adopt_delta(self, data: bytes) -> list[str]:
         """Return the keys of the program blobs that the leader has in memory."""
-        delta = _delta_decoder.decode(data)
-        changes = _changes_decoder.decode(decompress_frame(delta.compressed_changes))
+        delta = _delta_decoder.decode(decompress_frame(data))
         blocks, starts = [memoryview(unpack_row_block(block)) for block in delta.blocks], [0] * len(delta.blocks)
-        for change in changes.programs:
+        for change in delta.programs:
             if (program := self._programs.get(change.program_id)) is None:
                 commits = CommitTable(ProgressRecord(), change.total_count) if change.total_count else None
                 tables = _get_tables(HistoryRecord())
@@ -165,9 +162,9 @@ class StateMirror:
                 program.initial_commits = change.initial_commits
             if change.placement is not None:
                 program.placement = change.placement
-        self._record = changes.record
-        self._programs = {program_id: self._programs[program_id] for program_id in changes.program_ids}
-        return changes.cached_keys
+        self._record = delta.record
+        self._programs = {program_id: self._programs[program_id] for program_id in delta.program_ids}
+        return delta.cached_keys
 
     def build_record(self, is_for_encoding: bool = False) -> ShardRecord:
         """Return the state after the last delta. It shares its columns with this mirror.
