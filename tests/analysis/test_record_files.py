@@ -76,6 +76,11 @@ def test_run_is_refused_before_it_starts_if_the_directory_has_a_record(records, 
     assert (read_files(), capsys.readouterr().out) == (before, "")
 
 
+def test_rerun_of_a_program_id_names_what_it_needs(capsys):
+    run_command("rerun", "fe1ef554d0cc02b9d9a1723f", status=2)
+    assert "clusters do not store the source" in capsys.readouterr().err
+
+
 def write_record(record, output_format, directory="saved"):
     return record.save(directory) if output_format == "record" else record.export_tables(directory, output_format)
 

@@ -71,6 +71,11 @@ def rerun_program(
 
     if url and engine == "simulator":
         raise typer.BadParameter("--url and --engine simulator exclude each other")
+    if not directory.exists():
+        raise typer.BadParameter(
+            f"{directory} does not exist. Give the directory that `qlease run -o DIR` saved: "
+            "a program's ID does not suffice, because clusters do not store the source"
+        )
     saved = rerun.load_rerun_record(directory)
     plan = rerun.plan_rerun(saved, "cluster" if url else engine, relaxation)
     if output_directory is not None:
