@@ -14,7 +14,7 @@ It listed what the manual promises of them, recorded clients, and compared the t
 | A listing showed an archived program up to 0.7 s after its deletion was acknowledged. It combined the manifest from before a rewrite with the erasures from after it. | Two listings of the last real run | Fixed: both are read in one step |
 | A finished program's estimate still counted toward `max_stored_mib`. After a change of workers that refused a user for 265 s. | A recorded client never finished | Fixed |
 | A minimum fidelity was refused if the best links led through a processor with too few slots for the rounds, although another route had them. | The test of the second row | Fixed |
-| A program that arrives just after an update that raises `pair_lifetime_ms` runs with the longer lifetime. The shard rejects those results, so it took 40 s and 42 rollbacks instead of 0.7 s. The traces break P2. | Reading the check, which precedes the switch by about 0.1 s | Fixed: each run has its own lifetime. The shard's timeouts still follow the longer one, so a paused controller makes that program's pairs final late. That is an expected failure |
+| A program that arrives just after an update that raises `pair_lifetime_ms` runs with the longer lifetime. The shard rejects those results, so it took 40 s and 42 rollbacks instead of 0.7 s. The traces break P2. | Reading the check, which precedes the switch by about 0.1 s | Fixed: each run has its own lifetime. The shard's [timeouts follow it too](bugs/timeouts-after-a-lifetime-change.md) |
 | A backup from before `remove-host` or a repair does not restore with the present plan. Its replicas wait for the old host, which `replace-host` no longer knows. | A restore of real processes | A manual edit of the plan, or `force-recovery`, restored every program. Since [fixed](promise-check.md#seventh-check) |
 | A restarted gateway counts a shard that is down as empty, so a user can store more than the quota meanwhile. | The simulator | Stated in the manual |
 

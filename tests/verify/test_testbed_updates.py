@@ -19,8 +19,8 @@ from qlease.protocol.node import Kind
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.map_changes import SimulatedOperator, list_testbed_fields
-from tests.expected_failures import expect_failure
 from tests.verify.harness import assert_no_violation, create_cluster, submit_mirror_program, wait_for_results
+from tests.verify.test_finality import drop_reports
 
 TIMEOUT_NS = 30 * SECOND
 RING = TestbedSpec(processor_count=4, links=((0, 1), (1, 2), (2, 3), (0, 3)))
@@ -167,16 +167,30 @@ def submit_while_lifetime_rises(**options):
     return cluster, auditor, submit_mirror_program(cluster, (0, 3), gate_count=10, **options)
 
 
-@expect_failure("a shard's timeouts follow the lifetime of its devices' version", "assert not violations")
-def test_program_that_arrives_while_the_lifetime_rises_has_final_pairs_in_its_own_time():
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_program_that_arrives_while_the_lifetime_rises_has_final_pairs_in_its_own_time(is_paused):
     cluster, auditor, job = submit_while_lifetime_rises(executions=10)
     assert cluster.simulator.wait_until(lambda: cluster.layout.testbed_version == 2, TIMEOUT_NS)
     cluster.simulator.run_for(SECOND // 2)
     assert not job.is_done
-    cluster.simulator.pause_node("worker-0", 3 * SECOND)
-    violations = auditor.audit_after_recovery().omit_explained_violations().violations
-    assert {item.promise for item in violations} <= {"P5"}
-    assert not violations
+    if is_paused:
+        cluster.simulator.pause_node("worker-0", 3 * SECOND)
+    else:
+        drop_reports(cluster, "worker-1")
+        cluster.simulator.run_for(3 * SECOND)
+        cluster.simulator.interceptor = None
+    assert auditor.audit_after_recovery().violations == []
+
+
+@pytest.mark.parametrize("policy", ["reserve-ahead", "reserve-after-herald"])
+@pytest.mark.parametrize(("first_ms", "second_ms"), [(1000, 60), (1e5, 60), (60, 3000)])
+def test_timeouts_of_pairs_follow_a_large_change_of_the_lifetime(first_ms, second_ms, policy):
+    cluster = create_cluster(replace(RING, pair_lifetime_ms=first_ms), worker_count=4, policy=policy)
+    auditor = SimulatedAuditor(cluster)
+    update_testbed(cluster, replace(RING, pair_lifetime_ms=second_ms))
+    job = submit_mirror_program(cluster, executions=5)
+    assert auditor.audit_after_recovery().violations == []
+    assert (job.status.state, job.status.rollback_count) == ("completed", 0)
 
 
 def test_program_that_arrives_while_the_lifetime_rises_uses_no_pair_beyond_its_own():

@@ -297,7 +297,8 @@ class LeaseService:
                     self._propose_incarnation(worker, contact, 0)
             if now_ns >= contact.renewal_due_ns:
                 self._send_grant(worker, now_ns)
-        self.recovery.send_queries(self._replica.read_log_time() // 1000, self._sweep_timeout_ns)
+        sweep_ns = self._sweep_timeout_ns - self._compute_lifetime_shortfall_ns()
+        self.recovery.send_queries(self._replica.read_log_time() // 1000, sweep_ns)
         if now_ns >= self._stall_check_ns:
             self._stall_check_ns = now_ns + STALL_CHECK_INTERVAL_NS
             self._update_pacing()
@@ -305,6 +306,12 @@ class LeaseService:
             busy_runs = {run for status in self.list_statuses(frozenset()).values() for run in status.busy_runs}
             if runs := self._stall_guard.list_waiting_runs(live_programs, busy_runs, now_us, state.stall_timeout_us):
                 self._replica.propose(encode_command(PostponeStall(runs)))
+
+    def _compute_lifetime_shortfall_ns(self) -> int:
+        """A program that arrived during an update of the testbed can have a shorter lifetime than the devices."""
+        state = self._state
+        programs = state.programs.values() if state.layout.device_version > 1 else ()
+        return max([0, *(state.testbed.lifetime_ns - program.history.testbed.lifetime_ns for program in programs)])
 
     def _count_link_heralds(self, link: int) -> int:
         layout = self._state.layout

@@ -207,13 +207,13 @@ class AttemptTable:
             *purified,
         )
 
-    def remove_overdue_attempts(self, oldest_us: int) -> tuple[dict[int, RemovedPairs], set[int]]:
-        """Remove the attempts that began by `oldest_us`.
+    def remove_overdue_attempts(self, now_us: int, margin_us: int) -> tuple[dict[int, RemovedPairs], set[int]]:
+        """Remove the attempts that began at least their run's lifetime and `margin_us` ago.
 
         Return their pairs by run, and the runs in which one of them has touched a data qubit.
         """
         rows = self._rows
-        is_overdue = rows["deadline_us"] <= oldest_us + self.timeout_us
+        is_overdue = rows["deadline_us"] <= now_us - margin_us + self.timeout_us - self._lifetime_us
         if not is_overdue.any():
             return {}, set()
         is_start = np.ones(len(rows), np.bool_)

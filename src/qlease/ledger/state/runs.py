@@ -9,6 +9,7 @@ Every run costs the leader time, so a congested one limits their number. A progr
 and a later sweep starts it.
 """
 
+import functools
 import math
 from collections import Counter
 
@@ -253,22 +254,30 @@ class RunController:
             if not program.compiled.shots:
                 self.finish_program(program, "completed")
 
+    def _find_late_workers(self, oldest_us: int) -> set[int]:
+        return {index for index, worker in self._record.workers.items() if worker.complete_us < oldest_us}
+
     def _sweep_programs(self, now_us: int, early_timeout_us: int | None) -> None:
         if self._record.has_herald_numbers and now_us - self._record.swept_us > MIN_OUTAGE_NS // 1000:
             self._record.resumed_us = now_us
-        self._record.swept_us, oldest_us = now_us, now_us - (early_timeout_us or self._report_timeout_us)
-        late_workers = {index for index, worker in self._record.workers.items() if worker.complete_us < oldest_us}
-        attempt_timeout_us = early_timeout_us or self._joiner.attempts.timeout_us
-        overdue_pairs, used_runs = self._joiner.attempts.remove_overdue_attempts(now_us - attempt_timeout_us)
+        self._record.swept_us, report_timeout_us = now_us, early_timeout_us or self._report_timeout_us
+        # The leader's timeouts include the devices' lifetime, and each run's own replaces it.
+        device_lifetime_us = self._layouts.get_device_view().testbed.lifetime_ns // 1000
+        margin_us = early_timeout_us - device_lifetime_us if early_timeout_us else self._report_timeout_us
+        overdue_pairs, used_runs = self._joiner.attempts.remove_overdue_attempts(now_us, margin_us)
+        find_late_workers = functools.cache(self._find_late_workers)
         # Older logs must replay as they were written.
         user_run_counts, is_format4 = self._count_user_runs(), self._record.run_limit is not None
         page_budget = MAX_PAGED_PROGRAMS_PER_SWEEP if self._layouts.has_controller else math.inf
         for program in list(self._registry.programs.values()):
             record = program.record
             if (run := record.run) is not None:
+                lifetime_us = program.history.testbed.lifetime_ns // 1000
                 if run in overdue_pairs or self._is_pooling:
-                    program.expire_pairs(overdue_pairs.get(run), now_us, attempt_timeout_us)
-                is_late = not late_workers.isdisjoint(program.workers) and record.runs[run].started_us < oldest_us
+                    program.expire_pairs(overdue_pairs.get(run), now_us, lifetime_us + margin_us)
+                oldest_us = now_us - report_timeout_us + max(device_lifetime_us - lifetime_us, 0)
+                is_late = record.runs[run].started_us < oldest_us
+                is_late = is_late and not find_late_workers(oldest_us).isdisjoint(program.workers)
                 is_stalled = now_us - record.progress_us > self.stall_timeout_us << record.stall_count
                 record.stall_count += is_stalled
                 if run in used_runs or is_stalled or is_late:
