@@ -25,11 +25,14 @@ import numpy as np
 from qlease.catalog.leader import build_route_model
 from qlease.catalog.regional.node import SchedulerNode
 from qlease.catalog.service import CatalogService
+from qlease.catalog.status import ClusterStatus
 from qlease.cluster.node.garbage import YOUNG_OBJECT_COUNT
 from qlease.cluster.options import build_default_settings
 from qlease.compiler.pipeline import compile_submission
+from qlease.gateway.monitoring.health import compute_shard_list_age_s
 from qlease.gateway.options import GatewayLimits
 from qlease.gateway.submission.programs import PRECHECK_DURATION_S
+from qlease.ledger.memory import estimate_state_bytes
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed, build_grid_links
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
@@ -59,7 +62,11 @@ CONTENTION_FACTOR = 3
 WARM_UP_S, WINDOW_S, FAILURE_WINDOW_S = 8, 4, 20
 SHARD_COMMIT_NS = 25 * MILLISECOND
 SAMPLING_NS = 100 * MILLISECOND
-STATUS_INTERVAL_NS = SECOND
+# The load generator's monitor and the five aggregators of the dashboards together.
+STATUS_INTERVAL_NS = 200 * MILLISECOND
+CREDENTIAL_INTERVAL_NS = 700 * MILLISECOND
+CLOSING_NS = 2 * SECOND
+MEMORY_BUDGET_BYTES = 1 << 30
 SHARD_ELECTION_NS = 600 * MILLISECOND
 WORKER_TIMEOUT_NS = 450 * MILLISECOND
 # As measured on one-core machines with TLS.
@@ -168,6 +175,7 @@ class ModelShard:
 
     def __init__(self, cluster, index):
         self.programs = {}
+        self._finished_programs = {}
         self._cluster = cluster
         self._simulator = cluster.simulator
         self._replicas = cluster.layout.rank_ledger_replicas(index)
@@ -224,7 +232,8 @@ class ModelShard:
             self._call_later(SAMPLING_NS, self._finish_sampling, program)
 
     def _finish_sampling(self, program):
-        del self.programs[program.id]
+        self._finished_programs[program.id] = self.programs.pop(program.id)
+        self._call_later(CLOSING_NS, self._finished_programs.pop, program.id)
         self._increment_revision()
 
     def _increment_revision(self):
@@ -239,6 +248,9 @@ class ModelShard:
     def _build_status(self, request):
         cluster, now_ns = self._cluster, self._simulator.time_ns
         workers = set().union(*(program.workers for program in self.programs.values()))
+        user_bytes = Counter()
+        for program in (*self.programs.values(), *self._finished_programs.values()):
+            user_bytes[program.user] += estimate_state_bytes(program.demand.operation_count)
         return ledger_api.ShardStatus(
             leader=self.get_leader(),
             revision=self._revision,
@@ -261,6 +273,8 @@ class ModelShard:
             last_commit_latency_ns=SHARD_COMMIT_NS,
             free_disk_bytes=1 << 40,
             retention_s=None,
+            finished_ids=list(self._finished_programs),
+            memory=ledger_api.MemoryStatus(MEMORY_BUDGET_BYTES, user_bytes),
         )
 
     def _send(self, reply, value):
@@ -376,13 +390,14 @@ class ModelCluster:
         credentials = catalog_api.Credentials(b"", {})
         while True:
             request = catalog_api.GetCredentials(credentials.digest)
-            credentials = await self.client.call(self.catalog, request, catalog_api.Credentials | None) or credentials
-            await self.client.sleep(SECOND // 2)
+            update = await self.client.call(self.catalog, request, catalog_api.Credentials | None)
+            credentials = credentials.apply_update(update)
+            await self.client.sleep(CREDENTIAL_INTERVAL_NS)
 
     async def refresh_shard_list(self):
         while True:
             await self.client.call(self.catalog, catalog_api.ListUnreachableShards(), list[int])
-            await self.client.sleep(SECOND)
+            await self.client.sleep(round(compute_shard_list_age_s(self.layout) * SECOND))
 
     async def submit_program(self, program):
         try:
@@ -401,8 +416,10 @@ class ModelCluster:
         self.shards[self.layout.get_shard(program.id)].create_program(program, placement)
 
     async def poll_status(self):
+        version = None
         while True:
-            await self.client.call(self.catalog, catalog_api.GetClusterStatus(), msgspec.Raw)
+            status = await self.client.call(self.catalog, catalog_api.GetClusterStatus(version), ClusterStatus)
+            version = status.devices_version
             await self.client.sleep(STATUS_INTERVAL_NS)
 
     def list_schedulers(self):
@@ -419,6 +436,7 @@ class ModelCluster:
             node = self.simulator.get_node(name) if name in self.catalog else None
             if node and node.replica.is_leader:
                 totals[f"{get_role(peer)} frames"] += 1
+                totals[f"{get_role(peer)} kB"] += len(payload) / 1000
         return payload
 
     def _create_catalog(self, process):

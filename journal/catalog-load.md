@@ -43,6 +43,27 @@ version is now at least the log time in microseconds. Equal versions prove equal
 In the simulator, the median time from an admission request to the program's start in its shard fell from 11.5 to 1.5 ms with default
 settings, and from 194 to 18 ms with those for one-core hosts (20 programs each, on an idle cluster).
 
+## A thousand programs per second
+On 400 hosts the leader took 0.75 of its core at 600 programs/s, although regional schedulers plan them all. The model had lacked the users'
+memory in the shards' statuses, and had a fifth of the cluster statuses. With both, these are single runs of
+`catalog_load.py --rate 1000 --shards 38 --workers 110 --warm-up 4 --window 3` side by side, on a machine with a load average of 60:
+
+| Leader | Before | After | Change |
+|---|---|---|---|
+| Frames/s with schedulers and followers | 648 | 418 | Up to 80 ms between entries, not 50. The median admission takes 123 ms, not 78 |
+| Frames/s with gateways | 400 | 227 | Credentials are refreshed after 0.75 s, not 0.5. All gateways together ask for the unreachable shards 25 times a second |
+| kB/s with schedulers | 3,908 | 1,444 | Round trips are compressed, and a shard's memory names only the users with 1/1,024 of its budget |
+| CPU, ms/s | 211 | 169 | Also one round trip per pair of workers, and no scan of all records for each shard's status |
+
+The model has none of these three, so their gain is counted and not timed:
+
+- A deployment probed 160 nodes a second for their cluster map. One with nothing to report is now probed a fifth as often.
+- A busy leader reads its sockets twelve times per batch interval, and no longer wakes for each frame.
+- Each change of a user sent all credentials to every gateway, which was 136 MB while the benchmark created 2,000 users. A gateway
+  now gets the users that have changed since its digest. The digest is an XOR of the users' hashes, so a change costs one hash.
+
+The log still takes 750 bytes per program to each follower, which is 3 MB/s.
+
 ## Not done
 - **Deltas instead of whole statuses.** A shard has about 10 programs at this size, so a status is small, and repeating it is what
   repairs lost messages and failovers.

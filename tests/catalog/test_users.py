@@ -2,6 +2,7 @@ import msgspec
 import pytest
 
 from qlease.catalog.state import changes
+from qlease.catalog.state.credentials import MAX_HISTORY_LENGTH
 from qlease.catalog.state.entry import CatalogEntry
 from qlease.catalog.state.machine import CatalogState, PutProgram, encode_command
 from qlease.model.errors import (
@@ -245,3 +246,38 @@ def test_revoked_admin_cannot_change_the_retention():
     cluster.call(SetToken("ada", None), User)
     with pytest.raises(AuthenticationError):
         cluster.call(SetRetentionPeriod(1.0, caller_token_hash=b"ada"))
+
+
+def test_credential_updates_have_only_the_changed_users():
+    cluster, names = CatalogCluster(), ["ada", "bob", "eve"]
+    for name in names:
+        cluster.call(CreateUser(User(name), name.encode()), User)
+    copies = [cluster.call(GetCredentials(), Credentials)]
+    for request in [
+        UpdateUser(User("ada", weight=2)),
+        SetToken("bob", b"second", None, b"bob", request_id=b"1"),
+        SetToken("bob", None),
+        CreateUser(User("joe"), b"second"),
+    ]:
+        cluster.call(request, User)
+        copies.append(cluster.call(GetCredentials(), Credentials))
+        updates = [cluster.call(GetCredentials(copy.digest), Credentials | None) for copy in copies]
+        assert [copy.apply_update(update) for copy, update in zip(copies, updates, strict=True)] == [copies[-1]] * len(
+            copies
+        )
+        assert len(updates[-2].changed_names) == 1
+    assert updates[0].changed_names == {"ada", "bob", "joe"}
+    assert [user.name for user in updates[0].users.values()] == ["ada", "joe"]
+
+
+def test_forgotten_digest_gets_all_credentials_and_a_restored_replica_has_the_same_digest():
+    state, restored = CatalogState(), CatalogState()
+    digests = []
+    for index in range(MAX_HISTORY_LENGTH + 2):
+        state.apply(encode_command(CreateUser(User(f"user-{index}"), b"%d" % index)), 0)
+        digests.append(state.get_credentials().digest)
+    assert state.build_credential_update(digests[0]) == state.get_credentials()
+    assert len(state.build_credential_update(digests[1]).users) == MAX_HISTORY_LENGTH
+    restored.restore_snapshot(state.create_snapshot())
+    assert restored.build_credential_update(digests[-1]) is None
+    assert restored.build_credential_update(digests[-2]) == state.get_credentials()

@@ -6,6 +6,7 @@ from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.testbed import TestbedSpec
 from qlease.protocol.catalog_api import User
 from qlease.protocol.ledger_api import MemoryStatus
+from qlease.scheduler.admission.memory import summarize_memory
 from qlease.scheduler.performance.network import Network
 from qlease.scheduler.reservations.program import ScheduledProgram
 from tests.scheduler.demands import build_demand
@@ -142,3 +143,8 @@ def test_small_programs_are_admitted_while_another_user_holds_more_than_the_budg
     for user in ("ada", "bob"):
         with pytest.raises(OverloadedError, match="memory: "):
             admit_batch(scheduler, user, 1, BELL, MIB)
+
+
+def test_memory_summary_keeps_the_total_and_names_only_the_large_users():
+    status = MemoryStatus(1024 * MIB, {"ada": 100 * MIB, "bob": MIB - 1, "eve": 1}, {"a" * 24: MIB})
+    assert summarize_memory(status) == MemoryStatus(1024 * MIB, {"ada": 100 * MIB, "": MIB}, {"a" * 24: MIB})

@@ -24,11 +24,13 @@ from qlease.catalog.state.regions import SetRegions
 from qlease.ledger.finality import compute_failover_ns
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
+from qlease.protocol.compression import compress_bytes
 from qlease.protocol.layout import Layout, get_worker_name
 from qlease.protocol.ledger_api import ShardStatus
 from qlease.protocol.node import Environment
 from qlease.raft.replica import Replica
 from qlease.runtime.rpc.client import RequestClient, compute_probe_interval_ns
+from qlease.scheduler.admission.memory import summarize_memory
 from qlease.scheduler.performance.network import Network
 from qlease.scheduler.performance.route_model import RouteModel
 from qlease.scheduler.policy import PlacementPolicy
@@ -48,7 +50,7 @@ _SHARD_OUTAGE_TICK_COUNT = 12
 # lengthens the time between entries.
 _MIN_BATCH_NS = MILLISECOND
 _BATCH_NS_PER_PROGRAM = 100 * MICROSECOND
-_MAX_BATCH_NS = 50 * MILLISECOND
+_MAX_BATCH_NS = 80 * MILLISECOND
 _MAX_DEFERRAL_NS = SECOND
 _STATUS_TRANSIT_NS = 20 * MILLISECOND
 
@@ -116,6 +118,7 @@ class CatalogLeader:
         self.client = create_client(environment, layout)
         self.workers = WorkerMonitor(environment, layout, model.testbed, self.client, hints.down_workers)
         self.devices = DeviceState()
+        self.batch_interval_ns = _MIN_BATCH_NS
         self.scheduler: Scheduler | None = None
         self.directory: RegionDirectory | None = None
         self._round_trip_monitor = RoundTripMonitor(layout, self.client, model.round_trips)
@@ -215,7 +218,11 @@ class CatalogLeader:
         self.avoided_node_ticks = remaining_ticks
 
     def sum_rate(self, counter: str) -> float:
-        return sum(shard.compute_rate(counter) for shard in self.shards)
+        return self.sum_rates([counter])[counter]
+
+    def sum_rates(self, names: list[str]) -> dict[str, float]:
+        rates = [shard.compute_rates(names) for shard in self.shards]
+        return {name: sum([item[name] for item in rates if item], 0.0) for name in names}
 
     def _get_scheduler(self) -> Scheduler:
         assert self.scheduler is not None
@@ -267,14 +274,14 @@ class CatalogLeader:
 
     def _reconcile_credentials(self) -> None:
         version = max((shard.status.credential_version for shard in self.shards if shard.status), default=0)
-        if version > self.state.get_credentials().version:
+        if version > self.state.credential_version:
             _logger.warning("the catalog has lost a change of a token or role; check every user, and repeat it")
             self._replica.propose(encode_command(RaiseCredentialVersion(version)))
 
     def _run_tick(self) -> None:
         self._tick_count += 1
-        batch_ns = _MIN_BATCH_NS + _BATCH_NS_PER_PROGRAM * len(self.state.programs)
-        self._replica.set_batch_interval(min(batch_ns, _MAX_BATCH_NS))
+        self.batch_interval_ns = min(_MIN_BATCH_NS + _BATCH_NS_PER_PROGRAM * len(self.state.programs), _MAX_BATCH_NS)
+        self._replica.set_batch_interval(self.batch_interval_ns)
         stride = 2 if has_many_shards(self.layout) else 1
         for shard in self.shards[self._tick_count % stride :: stride]:
             shard.poll_status()
@@ -290,8 +297,10 @@ class CatalogLeader:
         if self.directory is None:
             self._get_scheduler().apply_conditions(conditions, self._tick_ns / SECOND)
             return
-        round_trips_ns = None if self._is_awaiting_round_trips else self._round_trips.values_ns.tobytes()
-        memory = {index: status.memory for index, (_, status) in shard_statuses.items()}
+        round_trips_ns = (
+            None if self._is_awaiting_round_trips else compress_bytes(self._round_trips.values_ns.tobytes())
+        )
+        memory = {index: summarize_memory(status.memory) for index, (_, status) in shard_statuses.items()}
         self.directory.run_tick(replace(conditions, round_trips_ns=round_trips_ns, memory=memory))
 
     def _send_hints(self) -> None:

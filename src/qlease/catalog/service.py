@@ -1,5 +1,7 @@
 """The catalog node: a replica that, while it leads, answers the requests of `protocol.catalog_api`."""
 
+from collections.abc import Callable
+
 import msgspec
 
 from qlease.catalog.controllers.map_changes import MapController
@@ -28,7 +30,6 @@ from qlease.protocol.catalog_api import (
     ChangeMap,
     CheckAdmission,
     CreateUser,
-    Credentials,
     EstimateProgram,
     GetArchivePolicy,
     GetClusterStatus,
@@ -68,6 +69,10 @@ from qlease.storage.replica_storage import Storage
 _REQUEST_SLICE_NS = 8 * MILLISECOND
 # A follower contacts each node once per this many hints, which is well within a connection's idle timeout.
 _CONTACT_CYCLE_LENGTH = 20
+# A wake-up costs more than the messages that it brings. So a leader with a long batch interval reads them this many
+# times in each, once that leaves the given time between two reads.
+_READS_PER_BATCH = 12
+_MIN_COALESCING_NS = 4 * MILLISECOND
 
 _Request = (
     CreateUser
@@ -127,6 +132,8 @@ class CatalogService(ReplicatedService):
         self._refusal_log = RefusalLog()
         self._hints, self._hints_expiry_ns = LeaderHints(), 0
         self._hint_count = 0
+        # The driver sets this. For the given time before a deadline, it then lets no message wake the process.
+        self.set_coalescing: Callable[[int], None] | None = None
         replicas, preferred_leader = _choose_members(layout)
         super().__init__(
             environment,
@@ -213,7 +220,12 @@ class CatalogService(ReplicatedService):
     def advance(self) -> int:
         due_ns = min(super().advance(), self.map_controller.advance(), self.replica.flush())
         self._layout_guard.check_history(self.state.layouts)
-        return due_ns
+        if self.set_coalescing is None:
+            return due_ns
+        duration_ns = self._leader.batch_interval_ns // _READS_PER_BATCH if self._leader else 0
+        is_coalescing = duration_ns >= _MIN_COALESCING_NS
+        self.set_coalescing(duration_ns * is_coalescing)
+        return min(due_ns, self.environment.read_clock() + duration_ns) if is_coalescing else due_ns
 
     def advance_leader(self) -> int:
         if self._upgrade is not None:
@@ -234,7 +246,7 @@ class CatalogService(ReplicatedService):
                 self._validate_drain(request)
                 self.commit(encode_command(request), reply)
             case GetCredentials(known_digest):
-                self.read(reply, lambda: self._get_changed_credentials(known_digest))
+                self.read(reply, lambda: self.state.build_credential_update(known_digest))
             case GetChangeCount():
                 self.read(reply, lambda: self.state.change_log.order.count)
             case GetRetention() if leader.is_awaiting_shards:
@@ -307,10 +319,6 @@ class CatalogService(ReplicatedService):
     def _get_testbed(self, version: int | None) -> TestbedVersion:
         layouts = self.state.layouts
         return layouts.get_testbed(layouts.last_version if version is None else version, self._layout)
-
-    def _get_changed_credentials(self, known_digest: bytes) -> Credentials | None:
-        credentials = self.state.get_credentials()
-        return None if credentials.digest == known_digest else credentials
 
     def _validate_drain(self, request: SetDrained) -> None:
         neighbors = self._model.testbed.neighbors

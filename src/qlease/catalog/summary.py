@@ -69,7 +69,7 @@ def _build_status(leader: CatalogLeader, devices: _DeviceSummaries, progress: Ma
     counters: Counter[str] = Counter()
     for shard in shards:
         counters.update(shard.counters)
-    rates = {name: leader.sum_rate(name) for name in counters}
+    rates = leader.sum_rates(list(counters))
     suspended_count = sum(item.suspended_count for item in counts)
     return ClusterStatus(
         leader=leader.environment.name,

@@ -66,7 +66,7 @@ class SetToken(_Change, frozen=True):
 
 
 class GetCredentials(CatalogRequest, frozen=True):
-    """-> Credentials, or None if their digest is still `known_digest`."""
+    """-> Credentials, which may have only the changes since `known_digest`, or None if their digest is still that."""
 
     known_digest: bytes = b""
 
@@ -75,12 +75,24 @@ class Credentials(msgspec.Struct, frozen=True):
     """The user of every valid token, by the token's hash. `version` increases with each change of a user or token.
 
     `own_token_requests` has the users who last changed their token themselves, by the `request_id` of that change.
+    With `changed_names`, both dictionaries have only those users, and the other users are unchanged.
     """
 
     digest: bytes
     users: dict[bytes, User]
     version: int = 0
     own_token_requests: dict[bytes, User] = {}
+    changed_names: frozenset[str] | None = None
+
+    def apply_update(self, update: "Credentials | None") -> "Credentials":
+        """Return all credentials, given the response to a `GetCredentials` with this `digest`."""
+        if update is None or (names := update.changed_names) is None:
+            return update or self
+        users, requests = (
+            {key: user for key, user in known.items() if user.name not in names} | changed
+            for known, changed in ((self.users, update.users), (self.own_token_requests, update.own_token_requests))
+        )
+        return Credentials(update.digest, users, update.version, requests)
 
 
 class ListUsers(CatalogRequest, frozen=True):

@@ -30,6 +30,8 @@ _TICK_NS: Final = 100 * MILLISECOND
 # A node that has the map, or is silent, is probed this often, in case it has restarted without its cache.
 _CYCLE_TICKS: Final = 10
 _MAX_ROUTINE_PROBES_PER_TICK: Final = 16
+# Where that limit applies, a node with nothing to report is probed in only one of this many cycles.
+_SETTLED_CYCLE_FACTOR: Final = 5
 # A change does not wait longer for a node that may be dead. The node gets the map when it answers again.
 _SILENT_TICKS: Final = 20
 # The shards fetch the heralds of the replaced workers from the old relays within this time.
@@ -161,8 +163,15 @@ class MapController:
         for index, name in enumerate(self._names):
             is_behind = name in self.statuses and self.statuses[name].version < current.version
             is_awaited = (is_behind or current.change is not None) and not self.is_silent(name)
-            if is_awaited or index % cycle == self._tick % cycle:
+            if is_awaited or self._is_probe_due(name, self._tick - index, cycle):
                 self._send_probe(name, is_behind)
+
+    def _is_probe_due(self, name: str, tick: int, cycle: int) -> bool:
+        if tick % cycle:
+            return False
+        status = None if name in self._probe_ticks else self.statuses.get(name)
+        is_settled = status is not None and (status.membership is None or status.membership.is_settled)
+        return not (is_settled and cycle > _CYCLE_TICKS and tick % (cycle * _SETTLED_CYCLE_FACTOR))
 
     def _send_probe(self, name: str, has_map: bool) -> None:
         self._probe_ticks.setdefault(name, self._tick)
@@ -190,7 +199,7 @@ class MapController:
         if self._ready_tick_count <= _HERALD_FETCH_TICKS * has_old_heralds:
             return
         if current.layout.shard_count != change.other_layout.shard_count:
-            current = replace(current, credential_version=self._state.get_credentials().version)
+            current = replace(current, credential_version=self._state.credential_version)
         if change.phase == "switching":
             _logger.info("finished the change `%s`", change.description)
             self.propose_map(replace(current, change=None))

@@ -1,7 +1,7 @@
 """Follows one ledger shard and brings its programs to the placements that the catalog has committed."""
 
 from collections import deque
-from collections.abc import Callable, Set
+from collections.abc import Callable, Iterable, Set
 from typing import Any, Protocol
 
 from qlease.catalog.state.entry import CatalogEntry
@@ -129,13 +129,14 @@ class ShardFollower:
         now_ns = self._environment.read_clock()
         return self._returned_at_ns is not None and now_ns - self._returned_at_ns < duration_s * SECOND
 
-    def compute_rate(self, counter: str) -> float:
-        """Return the increase of `counter` per second over about the last second."""
+    def compute_rates(self, names: Iterable[str]) -> dict[str, float]:
+        """Return the increase of the counters `names` per second over about the last second, if it is known."""
         status = self.status
         if status is None or not self.is_reachable or status.time_ns <= self._history[0][0]:
-            return 0.0
+            return {}
         time_ns, counters = self._history[0]
-        return max(status.counters.get(counter, 0) - counters.get(counter, 0), 0) * SECOND / (status.time_ns - time_ns)
+        elapsed_s = (status.time_ns - time_ns) / SECOND
+        return {name: max(status.counters.get(name, 0) - counters.get(name, 0), 0) / elapsed_s for name in names}
 
     def poll_status(self) -> None:
         if self.silence_ns > _REPORTING_TIMEOUT_NS * self._time_scale:

@@ -27,7 +27,7 @@ class DeviceState(msgspec.Struct, frozen=True):
 class ClusterConditions(msgspec.Struct, frozen=True, kw_only=True):
     """The leader's measurements of one tick, for the whole cluster.
 
-    `goodput` is None unless every shard reports. `round_trips_ns` has the bytes of `RoundTrips.values_ns`.
+    `goodput` is None unless every shard reports. `round_trips_ns` has the compressed bytes of `RoundTrips.values_ns`.
     While `is_isolated`, no worker is known to be up.
     """
 

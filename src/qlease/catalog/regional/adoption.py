@@ -27,7 +27,7 @@ class OrphanMonitor:
 
     def handle_status(self, shard: ShardFollower) -> None:
         """A scheduler may have seen a program end after this status was built, so only the next proves an orphan."""
-        unknown_ids = shard.programs.keys() - self._state.programs.keys()
+        unknown_ids = {program_id for program_id in shard.programs if program_id not in self._state.programs}
         for program_id in sorted(unknown_ids & self._unknown_ids[shard.index]):
             shard.fetch_demand(program_id, functools.partial(self._adopt_program, shard))
         self._unknown_ids[shard.index] = unknown_ids

@@ -19,6 +19,7 @@ from qlease.model.errors import UnavailableError
 from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import SchedulerRequest, User
 from qlease.protocol.cluster_map import ClusterMap
+from qlease.protocol.compression import decompress_frame
 from qlease.protocol.layout import Layout, get_node_index, get_role
 from qlease.protocol.node import Environment, Kind
 from qlease.raft.service import GetReplicaStatus, ReplicaStatus, fail_on_error
@@ -171,7 +172,8 @@ class SchedulerNode:
         self._conditions, reconciler = conditions, self._reconciler
         self._tick_count += 1
         if conditions.round_trips_ns:
-            self._network.model.round_trips.set_values(np.frombuffer(conditions.round_trips_ns, np.int64))
+            values_ns = np.frombuffer(decompress_frame(conditions.round_trips_ns), np.int64)
+            self._network.model.round_trips.set_values(values_ns)
         for shard, status in conditions.memory.items():
             if not reconciler.is_following(shard):
                 reconciler.memory.update_shard(shard, status, ())

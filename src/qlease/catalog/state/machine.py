@@ -1,11 +1,10 @@
 """The catalog's replicated state: users, drains, testbeds and unfinished programs. The leader decides; this records."""
 
-import hashlib
-
 import msgspec
 
 from qlease.catalog.state.administration import ADMIN_NAME, Administration
 from qlease.catalog.state.changes import ChangeLog
+from qlease.catalog.state.credentials import CredentialIndex
 from qlease.catalog.state.entry import CatalogEntry
 from qlease.catalog.state.regions import (
     AdoptRecord,
@@ -22,11 +21,11 @@ from qlease.model.time_units import MICROSECOND
 from qlease.protocol.archive import ArchivePolicy
 from qlease.protocol.catalog_api import (
     ChangeRequest,
+    CreateUser,
     Credentials,
     Retention,
-    SetArchivePolicy,
-    SetDrained,
-    SetRetentionPeriod,
+    SetToken,
+    UpdateUser,
     User,
 )
 from qlease.protocol.cluster_map import CommitMap
@@ -165,7 +164,7 @@ class CatalogState:
         self.worker_owners: dict[str, Owner] = {}
         self.layouts = LayoutHistory()
         self.stored_map = CommitMap(0, b"")
-        self._credentials: Credentials | None = None
+        self._credential_index: CredentialIndex | None = None
         self._credential_version = self._time_us = 0
 
     @property
@@ -185,13 +184,11 @@ class CatalogState:
         return self._credential_version
 
     def get_credentials(self) -> Credentials:
-        if self._credentials is None:
-            state = self.administration
-            users = {token_hash: state.users[name] for name, token_hash in sorted(state.token_hashes.items())}
-            requests = {request_id: state.users[name] for name, request_id in sorted(state.own_token_requests.items())}
-            digest = hashlib.sha256(msgspec.msgpack.encode((users, self._credential_version, requests))).digest()
-            self._credentials = Credentials(digest, users, self._credential_version, requests)
-        return self._credentials
+        return self._get_credential_index().build_credentials(self._credential_version)
+
+    def build_credential_update(self, known_digest: bytes) -> Credentials | None:
+        """Return the response to `GetCredentials`."""
+        return self._get_credential_index().build_update(self._credential_version, known_digest)
 
     def authorize_caller(self, token_hash: bytes | None, owner: str | None = None) -> None:
         """Raise unless `token_hash` is None, an admin's, or that of the user `owner`."""
@@ -243,7 +240,12 @@ class CatalogState:
         self.worker_owners, self.layouts = snapshot.worker_owners, snapshot.layouts
         self.stored_map = snapshot.stored_map
         self._credential_version = snapshot.credential_version
-        self._credentials = None
+        self._credential_index = None
+
+    def _get_credential_index(self) -> CredentialIndex:
+        if self._credential_index is None:
+            self._credential_index = CredentialIndex(self.administration)
+        return self._credential_index
 
     def _apply_command(self, command: object) -> User | QleaseError | None:
         state = self.administration
@@ -267,8 +269,8 @@ class CatalogState:
                 self._invalidate_credentials()
             case ApplyChange(request):
                 user = self.change_log.apply_request(state, request, self._time_us)
-                if not isinstance(request, SetDrained | SetRetentionPeriod | SetArchivePolicy):
-                    self._invalidate_credentials()
+                if isinstance(request, CreateUser | UpdateUser | SetToken):
+                    self._invalidate_credentials(request.name if isinstance(request, SetToken) else request.user.name)
                 return user
             case AdoptRetention(expected_version, retention) if expected_version == state.retention.version:
                 state.retention = retention
@@ -288,9 +290,12 @@ class CatalogState:
                 self.replay.apply_command(state, command)
         return None
 
-    def _invalidate_credentials(self) -> None:
-        """The version follows log time, so it also exceeds those of a log that was lost."""
-        self._credentials = None
+    def _invalidate_credentials(self, name: str | None = None) -> None:
+        """None is every user. The version follows log time, so it also exceeds those of a log that was lost."""
+        if name is None:
+            self._credential_index = None
+        elif self._credential_index is not None:
+            self._credential_index.record_change(name)
         self._credential_version = max(self._credential_version + 1, self._time_us)
 
 

@@ -134,7 +134,9 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
     from qlease.catalog.service import CatalogService
 
     arguments = (layout, storage, config.admin_token_hash, estimate_running_limit(config))
-    return CatalogNode(runner, layout, lambda environment: CatalogService(environment, *arguments, has_real_hosts=True))
+    node = CatalogNode(runner, layout, lambda environment: CatalogService(environment, *arguments, has_real_hosts=True))
+    node.node.set_coalescing = partial(_set_coalescing, runner)
+    return node
 
 
 def enable_repair(router: RoutedNode[Any], addresses: AddressBook) -> None:

@@ -15,6 +15,9 @@ from qlease.protocol.catalog_api import Credentials, GetCredentials, User
 from qlease.protocol.ledger_api import Caller
 from qlease.protocol.tokens import hash_token
 
+# A copy is refreshed in the background from this share of `token_refresh_s` on. The rest covers a read barrier.
+_EARLY_REFRESH_SHARE = 0.75
+
 
 class Identity(NamedTuple):
     """The holder of a token at `Credentials.version`."""
@@ -60,7 +63,7 @@ class Authenticator:
         if token_hash not in known.users or age_s >= self._limits.token_grace_s:
             return await self._look_up_token(token_hash)
         identity = _get_identity(known, token_hash)
-        if age_s < self._limits.token_refresh_s / 2:
+        if age_s < self._limits.token_refresh_s * _EARLY_REFRESH_SHARE:
             return identity
         refresh = self._start_refresh()
         if age_s < self._limits.token_refresh_s:
@@ -140,13 +143,13 @@ class Authenticator:
     async def _fetch_credentials(self) -> Credentials:
         known, started_at, task = self._credentials, self._read_clock(), asyncio.current_task()
         try:
-            changed = await self._backend.call_catalog(GetCredentials(known.digest), Credentials | None)
+            update = await self._backend.call_catalog(GetCredentials(known.digest), Credentials | None)
         finally:
             # A response that raced with an invalidation may predate it, and is not kept.
             is_current = self._refresh is not None and self._refresh.task is task
             if is_current:
                 self._refresh = None
-        credentials: Credentials = changed or known
+        credentials = known.apply_update(update)
         if is_current:
             self._credentials, self._verified_at = credentials, started_at
         return credentials

@@ -10,7 +10,7 @@ from qlease.catalog.status import ClusterStatus
 from qlease.gateway.backend import Backend, mark_exception_retrieved
 from qlease.model.errors import ConflictError, QleaseError, UnavailableError
 from qlease.protocol.catalog_api import GetClusterStatus, ListUnreachableShards
-from qlease.protocol.layout import get_coordinator, get_node_index, get_role
+from qlease.protocol.layout import Layout, get_coordinator, get_node_index, get_role
 from qlease.protocol.low_disk import describe_low_disks
 from qlease.protocol.outage import StorageStatus, describe_group_outage, is_unwritable
 from qlease.raft.service import GetReplicaStatus, ReplicaStatus
@@ -22,6 +22,8 @@ MAX_STATUS_AGE_S = 0.1
 MAX_AGE_PER_REPLICA_S = 0.004
 PROBE_TIMEOUT_S = 0.5
 MAX_SHARD_LIST_AGE_S = 1.0
+# Many gateways keep the list longer, so that together they ask the catalog's leader at most this often.
+MAX_SHARD_LISTS_PER_SECOND = 25
 SHARD_LIST_TIMEOUT_S = 0.25
 
 
@@ -69,6 +71,10 @@ class SharedFetch(Generic[T]):
             self._finished_at = loop.time()
 
 
+def compute_shard_list_age_s(layout: Layout) -> float:
+    return max(MAX_SHARD_LIST_AGE_S, len(layout.list_gateways()) / MAX_SHARD_LISTS_PER_SECOND)
+
+
 class HealthMonitor:
     """Asks only on demand, so an idle gateway sends nothing."""
 
@@ -78,7 +84,7 @@ class HealthMonitor:
         self._last_status: ClusterStatus | None = None
         replica_count = sum(map(len, backend.shard_replicas))
         self.replicas = SharedFetch(self._probe_replicas, max(MAX_AGE_PER_REPLICA_S * replica_count, MAX_STATUS_AGE_S))
-        self._unreachable_shards = SharedFetch(self._fetch_unreachable_shards, MAX_SHARD_LIST_AGE_S)
+        self._unreachable_shards = SharedFetch(self._fetch_unreachable_shards, compute_shard_list_age_s(backend.layout))
 
     async def is_shard_unreachable(self, shard: int, include_congested: bool = False) -> bool:
         """Return whether the catalog says so now. Without its prompt answer, a shard counts as reachable."""

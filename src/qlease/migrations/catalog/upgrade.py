@@ -65,7 +65,7 @@ class UpgradeCoordinator:
         if exact_state is not None or not missing_peers or now_ns >= self._deadline_ns:
             self._has_proposed = True
             state = exact_state or _intersect_access([item.administration for item in self._responses.values()])
-            replica.propose(encode_command(AdoptAdministration(state, self._state.get_credentials().version)))
+            replica.propose(encode_command(AdoptAdministration(state, self._state.credential_version)))
         elif now_ns >= self._due_ns:
             self._due_ns = now_ns + RETRY_INTERVAL_NS
             for peer in missing_peers:

@@ -1,5 +1,6 @@
 """Keeps the programs of each ledger shard within the memory of its replicas."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Container, Sequence
 
@@ -13,6 +14,8 @@ from qlease.scheduler.reservations.table import ProgramTable
 _MIB = 1 << 20
 # Each user may hold this much of a budget even when others have exhausted it.
 _GUARANTEED_SHARE = 1 / 256
+# A summary omits the names of users below this share of the budget.
+_MIN_LISTED_SHARE = _GUARANTEED_SHARE / 4
 
 
 class MemoryBudget:
@@ -77,6 +80,14 @@ class MemoryBudget:
         )
         pending_bytes = (program.memory_bytes for program in pending.values())
         return user_bytes, sum(status.user_bytes.values()) + sum(upload_bytes) + sum(pending_bytes)
+
+
+def summarize_memory(status: MemoryStatus) -> MemoryStatus:
+    """Return `status` with the same total, in which the users who hold little share the empty name."""
+    min_bytes = _MIN_LISTED_SHARE * (status.budget_bytes or math.inf)
+    user_bytes = {user: size for user, size in status.user_bytes.items() if size >= min_bytes}
+    user_bytes[""] = sum(status.user_bytes.values()) - sum(user_bytes.values())
+    return MemoryStatus(status.budget_bytes, user_bytes, status.upload_bytes)
 
 
 def sum_user_limits(statuses: Sequence[MemoryStatus | None]) -> int | None:

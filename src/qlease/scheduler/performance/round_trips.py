@@ -30,9 +30,9 @@ class RoundTrips:
         self.revision += 1
         relays_ns = [statuses[w].relay_round_trip_ns if w in statuses else 0 for w in range(layout.worker_count)]
         self.relays_ns[:] = np.take(relays_ns, [hosts, layout.processor_controllers]).max(axis=0)
-        self.controller_ns[:] = [
-            _get_round_trip_ns(statuses, *workers) for workers in zip(hosts, layout.processor_controllers, strict=True)
-        ]
+        pairs = list(zip(hosts, layout.processor_controllers, strict=True))
+        pairs_ns = {pair: _get_round_trip_ns(statuses, *pair) for pair in set(pairs)}
+        self.controller_ns[:] = [pairs_ns[pair] for pair in pairs]
         regions_ns = {
             worker: _get_round_trip_ns(statuses, worker, layout.controller) for worker in layout.regional_controllers
         }
