@@ -158,6 +158,16 @@ def test_preferred_leader_that_stalls_only_while_it_leads_causes_few_elections()
     assert 2 <= stall_count <= 7
 
 
+def test_preferred_leader_that_kept_stalling_returns_only_after_a_long_backoff():
+    group = Group(3, preferred_leader="a").start()
+    group.wait_for_convergence()
+    for _ in range(3):
+        group["a"].replica.stalls.record_stall(group["a"].replica.environment.read_clock(), 80 * MILLISECOND)
+    stall_until_deposed(group)
+    assert not group.run_until(lambda: group["a"].replica.is_leader, 90_000)
+    assert group.run_until(lambda: group["a"].replica.is_leader, 10_000)
+
+
 def test_preferred_leader_that_has_led_for_long_returns_without_a_backoff():
     group = Group(3, preferred_leader="a").start()
     group.wait_for_convergence()

@@ -154,6 +154,22 @@ def test_heralds_are_listed_within_the_limit_if_no_replica_reaches_the_first_rel
     assert_first_epoch_is_listed(cluster, job)
 
 
+def test_leader_sends_no_detour_to_a_relay_that_has_just_answered_it():
+    cluster, _, job = start_program()
+    leader, events = cluster.find_leader(cluster.groups[1]), []
+
+    def record_payload(sender, receiver, payload):
+        if leader in (sender, receiver) and payload[0] in (Kind.HERALD_QUERY, Kind.HERALD_DETOUR, Kind.HERALD_RESPONSE):
+            events.append(payload[0])
+        return payload
+
+    cluster.simulator.interceptor = record_payload
+    crash_worker(cluster, WORKER)
+    cluster.simulator.run_for(900 * MILLISECOND)
+    assert 0 < events.count(Kind.HERALD_DETOUR) < events.count(Kind.HERALD_QUERY)
+    assert_first_epoch_is_listed(cluster, job)
+
+
 def test_leader_lists_the_copies_in_its_own_store_although_every_query_is_lost():
     cluster, _, job = start_program(feed_forward="ledger")
     assert cluster.find_leader(cluster.groups[1]) in list_candidates(cluster.layout, 0)[:2]

@@ -266,7 +266,7 @@ class LedgerService(ReplicatedService):
         if response.copies[0].shard != self.state.shard:
             self._heralds.add_copies(response.copies, 0)
         elif self._leases is not None:
-            self._leases.recovery.handle_response(response)
+            self._leases.recovery.handle_response(sender, response)
         elif sender == response.holder and leader in self.replica.peers:
             self.environment.send(leader, payload)
 

@@ -105,8 +105,13 @@ def decode_receipt(payload: bytes) -> HeraldReceipt:
     return _receipt_decoder.decode(memoryview(payload)[1:])
 
 
+def encode_response(response: HeraldResponse) -> bytes:
+    """Every holder sends the same copies, to a leader that may be late because it is busy."""
+    return bytes((Kind.HERALD_RESPONSE,)) + compress_bytes(msgspec.msgpack.encode(response))
+
+
 def decode_response(payload: bytes) -> HeraldResponse:
-    return _response_decoder.decode(memoryview(payload)[1:])
+    return _response_decoder.decode(decompress_frame(memoryview(payload)[1:]))
 
 
 def encode_detour(destination: str, payload: bytes) -> bytes:
@@ -168,7 +173,7 @@ class HeraldStore:
             self.add_copies(decode_response(payload).copies, 0)
         elif payload[0] == Kind.HERALD_QUERY:
             for response in self.answer_query(_query_decoder.decode(memoryview(payload)[1:])):
-                send(sender, encode_payload(Kind.HERALD_RESPONSE, response))
+                send(sender, encode_response(response))
         elif payload[0] == Kind.HERALD_DETOUR:
             send(*_detour_decoder.decode(memoryview(payload)[1:]))
 
@@ -221,7 +226,7 @@ class HeraldStore:
         overdue.rotate(-sum(copy.first_number < stored.push_number for copy in overdue))
         copies = _take_copies(overdue, _MAX_PUSH_BYTES)
         stored.push_ns, stored.push_number = now_ns + PUSH_INTERVAL_NS, copies[-1].next_number
-        payload = encode_payload(Kind.HERALD_RESPONSE, HeraldResponse(self._environment.name, True, copies))
+        payload = encode_response(HeraldResponse(self._environment.name, True, copies))
         for name in self._list_receivers(shard):
             if name != self._environment.name:
                 self._environment.send(name, payload)

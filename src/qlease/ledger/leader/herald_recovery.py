@@ -51,6 +51,8 @@ class HeraldRecovery:
         # During a change of the cluster map, the copies may be where either layout sends them.
         self.layouts = [state.layout]
         self._query_count = 0
+        # By holder, `_query_count` at its last answer that came through no follower.
+        self._answered_counts: dict[str, int] = {}
         # By incarnation, the numbers of the heralds that are listed or that this term has queued.
         self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
         # By worker, its incarnation and the log time at which this leader first saw that.
@@ -65,7 +67,7 @@ class HeraldRecovery:
     def query_holders(self, now_us: int, min_age_us: int) -> bool:
         """Ask the relays of the late controllers, and return whether there are any.
 
-        The followers take turns to forward a second query, in case this leader does not reach a relay.
+        The followers take turns to forward a second query, unless the relay has just answered this leader itself.
         """
         state, name, before_us = self._state, self._environment.name, now_us - min_age_us
         queries: defaultdict[str, HeraldQuery] = defaultdict(lambda: HeraldQuery(state.shard, before_us, {}, {}))
@@ -82,11 +84,16 @@ class HeraldRecovery:
                     self._propose_copies(response.copies)
                 continue
             self._environment.send(holder, payload := encode_payload(Kind.HERALD_QUERY, query))
-            if followers and (follower := followers[-self._query_count % len(followers)]) != holder:
+            is_reachable = self._answered_counts.get(holder) == self._query_count - 1
+            if (
+                followers
+                and not is_reachable
+                and (follower := followers[-self._query_count % len(followers)]) != holder
+            ):
                 self._environment.send(follower, encode_detour(holder, payload))
         return bool(queries)
 
-    def handle_response(self, response: HeraldResponse) -> None:
+    def handle_response(self, sender: str, response: HeraldResponse) -> None:
         """Answer a push with a query, which fetches the holder's other overdue copies and ends the listed ones."""
         self._propose_copies(response.copies)
         if response.is_pushed:
@@ -99,6 +106,8 @@ class HeraldRecovery:
             known_numbers, before_us = self._merge_numbers(first.worker, incarnation), record.time_us - self._sweep_us
             query = HeraldQuery(first.shard, before_us, {incarnation: known_numbers}, {incarnation: settled})
             self._environment.send(response.holder, encode_payload(Kind.HERALD_QUERY, query))
+        elif sender == response.holder:
+            self._answered_counts[sender] = self._query_count
 
     def _propose_copies(self, copies: list[HeraldCopy]) -> None:
         """Propose the unknown heralds of one incarnation's copies. They overtake a backlog of reports."""

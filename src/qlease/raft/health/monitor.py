@@ -19,6 +19,8 @@ RETRY_FACTOR: Final = 20
 # A slow leader is remembered for this many election timeouts. A preferred one that leads for less has failed again.
 _MEMORY_FACTOR: Final = 400
 _MAX_BACKOFF_EXPONENT: Final = 10
+# The least for a leader that kept stalling until it was replaced. As a follower it stalls less, and so looks healthy.
+_STALLING_BACKOFF_EXPONENT: Final = 5
 # A probe may open a connection, and hundreds of those stall a slow host for seconds; see journal/catalog-failover.md.
 MAX_SUSPECT_COUNT: Final = 8
 
@@ -52,7 +54,7 @@ class HealthMonitor:
         # Since when every append has been late, and the bytes that have arrived meanwhile.
         self._late_since_ns, self._late_byte_count = NEVER, 0
         self._candidacy_due_ns = self._preference_due_ns = self._preferred_survey_end_ns = 0
-        # How often in a row this replica took over as the preferred leader and did not last, and when it last did.
+        # The exponent of this replica's backoff from taking over as the preferred leader, and when it last did.
         self._preference_count, self._preferred_ns = 0, -NEVER
         # By leader that this replica has replaced for slow commits: how often, and until when that counts.
         self._slow_leaders: dict[str, tuple[int, int]] = {}
@@ -135,6 +137,8 @@ class HealthMonitor:
         if self._leader == member.name:
             has_lasted = now_ns - self._preferred_ns > _MEMORY_FACTOR * member.election_timeout_ns
             self._preference_count = 0 if has_lasted else min(self._preference_count + 1, _MAX_BACKOFF_EXPONENT)
+            if member.stalls.compute_grace_ns(now_ns):
+                self._preference_count = max(self._preference_count, _STALLING_BACKOFF_EXPONENT)
         self._leader, self._chosen_since_ns, self._links = leader, NEVER, {}
 
     def _delay_preference(self, now_ns: int) -> None:
