@@ -34,7 +34,7 @@ def print_table(header, rows):
 
 
 def print_program_times(jobs):
-    """The last column is the mean of the programs whose wait is in the slowest 1%."""
+    """The last column is the mean of the programs whose wait is in the slowest 1%. Unknown phases are omitted."""
     jobs_by_class, rows = defaultdict(list), []
     for job in jobs:
         jobs_by_class[job.program_class].append(job)
@@ -42,7 +42,9 @@ def print_program_times(jobs):
         completed = sorted((job for job in members if np.isfinite(job.wait_s)), key=lambda job: job.wait_s)
         label = f"{name}: {len(completed):,} of {len(members):,}"
         for phase, field in PHASES.items() if completed else ():
-            values = np.array([getattr(job, field) or 0.0 for job in completed])
+            values = np.array([value for job in completed if (value := getattr(job, field)) is not None])
+            if not values.any():
+                continue
             figures = (*np.quantile(values, QUANTILES), values[-max(len(values) // 100, 1) :].mean())
             rows.append([label, phase, *(f"{figure:.2f}" for figure in figures)])
             label = ""

@@ -22,3 +22,17 @@ Feedback fails because a busy fraction of 1 does not say by how much, and becaus
 Lengthening the lookahead made things worse: the controller then computed the added time as one part. I did not try a window of unacknowledged frames, because it would pause a region for every stall of a host.
 
 A sudden overload of two or more still rolls the runs back once. A worker that is starved without being busy, because many share one core, measures no cost.
+
+## An idle executor stopped the backbone
+
+On 400 hosts, 370 crossing programs made 1,000 operations/s together on an otherwise idle cluster, without a rollback. A region told the backbone the highest cost of its executors, and the backbone applied it to all of the region's rows.
+An executor that is busy with its shards, or loses time to the hypervisor, and gets one row, has a cost of 10 ms or more. Fewer rows then raise every cost.
+
+I reproduced it in the simulator with 20 crossing programs and 8 executors, each of which looked fully busy in a share of its intervals. Operations in the second second:
+
+| Option | 0% | 5% | 20% | 50% |
+|---|---|---|---|---|
+| The highest cost | 4,576 | 4,292 | 509 | |
+| **Each cost weighted by its executor's share of the recent rows** | | **4,493** | **4,543** | **4,437** |
+
+A limit on the cost would have disabled the protection of an executor that is really slow.

@@ -31,7 +31,19 @@ groups, and then put two workers on one host and left no spare. No checked answe
 - **The rollbacks of `pinned`** followed stalls of over 200 ms of executors' hosts, which lost up to 40% of their time to the hypervisor. Under load the controller now keeps a longer lead, and remembers a stall 15 times longer.
   I applied this and the previous change together, on other hosts, so their separate gains are not measured.
 
-Near its peak, `adjacent` still has bursts of rollbacks. I have not diagnosed them.
+## A controller on a slow host
+
+On other hosts, whose controller was slower, `adjacent --rate 56` collapsed again. The controller's rest of 15% went to the hypervisor, so its tunnel starved, and the relays' receipts took 300 to 500 ms.
+One run of 30 s each, on the same 24 hosts:
+
+| Option | Goodput | Rollbacks |
+|---|---|---|
+| As it was | About 30,000 | 3,683 |
+| A lookahead that grows while the links pause. I had guessed that the lead was too short | 29,493 | 3,380 |
+| Turns and the loading of plans wait for receipts that are late by the *least* recent round trip. The median had followed the queue | 50,087 | 467 |
+| **That, and no raised priority on a one-core host** | **59,252** | **140**, none for a late step |
+
+The last run's controller was 97% busy, and its rollbacks followed changes of a shard's leader.
 
 ## Cost of each role
 

@@ -91,7 +91,9 @@ def test_one_slow_host_is_the_limit():
 
 
 def test_worker_that_was_denied_real_time_priority_is_named(config):
-    measurements = {"worker-0": build_measurement(0.5, has_real_time_priority=False)}
+    measurements = {"worker-0": build_measurement(0.5, has_real_time_priority=False, core_count=1)}
+    assert assess_measurements(config, measurements, []).warnings == []
+    measurements = {"worker-0": build_measurement(0.5, has_real_time_priority=False, core_count=2)}
     (warning,) = assess_measurements(config, measurements, []).warnings
     assert "real-time priority" in warning and "worker-0" in warning
 

@@ -8,6 +8,7 @@ import subprocess
 import sys
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from qlease.cluster.node import priorities
@@ -57,6 +58,19 @@ def test_a_short_time_slice_replaces_real_time_priority(monkeypatch, is_enabled,
     monkeypatch.setattr(priorities, "request_short_time_slice", lambda: calls.append("short slice"))
     priorities.request_low_latency(build_config(real_time_priority=is_enabled))
     assert calls == expected
+
+
+@pytest.mark.parametrize(("is_local", "core_count", "expected"), [(True, 1, True), (False, 2, True), (False, 1, False)])
+def test_deployed_node_keeps_the_ordinary_priority_on_one_core(monkeypatch, is_local, core_count, expected):
+    calls = []
+    monkeypatch.setattr(os, "sched_getaffinity", lambda pid: set(range(core_count)))
+    monkeypatch.setattr(priorities, "request_real_time_priority", lambda: calls.append("real time") or True)
+    monkeypatch.setattr(priorities, "request_short_time_slice", lambda: None)
+    monkeypatch.setattr(priorities, "set_session_niceness", lambda niceness: calls.append("share") or True)
+    config = msgspec.structs.replace(build_config(), is_local=is_local)
+    priorities.request_low_latency(config)
+    priorities.request_cluster_share(config)
+    assert calls == ["real time", "share"] * expected
 
 
 @pytest.mark.parametrize(

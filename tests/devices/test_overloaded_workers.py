@@ -92,3 +92,19 @@ def test_controller_does_not_fill_a_slow_path_to_its_relays():
     simulator.run_for(3 * SECOND)
     assert max(queue_delays_ns) <= 3 * 12 * MILLISECOND
     assert count_events(cluster, "rollbacks") == 0
+
+
+def test_busy_executor_without_rows_does_not_slow_the_crossing_programs_of_its_region():
+    operation_counts = []
+    for cost_ns in (0, 20 * MILLISECOND):
+        layout = build_layout(build_line_testbed(8), 7, region_count=2, coordinator_count=1)
+        executor = layout.processor_workers[0]
+        assert executor not in layout.processor_workers[3:5]
+        assert layout.processor_controllers[0] == layout.processor_controllers[3] != layout.processor_controllers[4]
+        cluster = SimulatedCluster(layout)
+        submit_mirror_program(cluster, (3, 4) * 4, gate_count=400, executions=20, is_clifford=True)
+        cluster.run_until(SECOND)
+        cluster.simulator.get_node(f"worker-{executor}")._processor.cost_meter.cost_ns = cost_ns
+        cluster.simulator.run_for(SECOND)
+        operation_counts.append(count_events(cluster, "remote_operations"))
+    assert operation_counts[1] > 0.9 * operation_counts[0] > 0

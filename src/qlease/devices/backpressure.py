@@ -17,6 +17,8 @@ MIN_COST_NS: Final = 500
 MEMORY_HALF_LIFE_NS: Final = 2 * SECOND
 # A local operation sends no message, so it counts as this share of a row.
 LOCAL_ROW_WEIGHT: Final = 0.2
+# The share of each worker's recent rows that an update of the costs keeps.
+ROW_COUNT_DECAY: Final = 0.9
 
 
 class RowCostMeter:
@@ -50,10 +52,23 @@ class BacklogEstimator:
         self._clock = clock
         self.costs_ns: dict[int, float] = {}
         self._done_ns: dict[int, int] = {}
+        self._row_counts: dict[int, float] = {}
         self.drained_ns = 0
+
+    def update_costs(self, costs_ns: dict[int, float]) -> float:
+        """Set `costs_ns`, and return the cost of one more row to the worker that would be the last to finish.
+
+        Rows divide among the workers as they have recently. One that gets few has a high cost, but delays no other.
+        """
+        self.costs_ns, row_counts = costs_ns, self._row_counts
+        if not (total_count := sum(row_counts.values())):
+            return max(costs_ns.values(), default=0)
+        self._row_counts = {worker: ROW_COUNT_DECAY * count for worker, count in row_counts.items() if count >= 1}
+        return max(costs_ns.get(worker, 0) * count for worker, count in row_counts.items()) / total_count
 
     def add_rows(self, worker: int, step_count: int, local_count: int) -> None:
         now_ns, row_count = self._clock.real_ns, step_count + LOCAL_ROW_WEIGHT * local_count
+        self._row_counts[worker] = self._row_counts.get(worker, 0) + row_count
         work_ns = round(row_count * self.costs_ns.get(worker, 0) / MAX_BUSY_FRACTION)
         self._done_ns[worker] = max(self._done_ns.get(worker, now_ns), now_ns) + work_ns
         self.drained_ns = max(self.drained_ns, self._done_ns[worker])

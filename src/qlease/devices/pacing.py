@@ -41,7 +41,7 @@ class Pacing:
 
     If it cannot keep `pause_lead_ns`, its links pause. That is longer under load, to leave executors time for a stall.
     `stall_ns` is the longest recent wait of a message or a timer, on this worker or one that has told it.
-    `row_cost_ns` is what a row of its parent costs this worker, or the slowest executor of its region.
+    `row_cost_ns` is what a row of its parent costs this worker, or the executors of its region together.
     Unless `poll_interval_ns` is 0, the worker handles its messages and timers together at that interval.
     A row joins the open report at most `report_wait_ns` before its declared time, because the report waits for that.
     """

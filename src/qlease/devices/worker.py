@@ -378,7 +378,7 @@ class Worker:
             self._window_busy_ns, self._window_start_ns = 0, now_ns
         if self._controller:
             costs_ns = {peer: item.peer_row_cost_ns for peer, item in self._channels.items() if peer != self._parent}
-            self._controller.backlog.costs_ns, pacing.row_cost_ns = costs_ns, max(costs_ns.values(), default=0)
+            pacing.row_cost_ns = self._controller.backlog.update_costs(costs_ns)
         elif self._processor:
             self._processor.cost_meter.add_interval(now_ns - self._paced_ns, busy_ns)
             pacing.row_cost_ns = self._processor.cost_meter.cost_ns

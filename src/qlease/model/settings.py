@@ -53,6 +53,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     worker_tick_us: Annotated[float, Meta(ge=0)] = 1000.0
     # Workers, relays and a local cluster's leaders ask for SCHED_RR, and the cluster for a larger CPU share. That needs
     # root, or the `rtprio` and `nice` limits. Otherwise they use short time slices and a session for each node.
+    # A deployment's one-core hosts never ask, because a busy node would starve their network.
     real_time_priority: bool = True
     # The relays through which each bit travels. With 1, a relay's failure rolls back the programs of its workers, and
     # the relays' frames are halved.

@@ -206,7 +206,7 @@ def _check_priorities(layout: Layout, measurements: Mapping[str, HostMeasurement
     names = [
         name
         for name, measurement in measurements.items()
-        if get_role(name) == "worker" and not measurement.has_real_time_priority
+        if get_role(name) == "worker" and measurement.core_count > 1 and not measurement.has_real_time_priority
     ]
     if not names or not layout.settings.real_time_priority:
         return []

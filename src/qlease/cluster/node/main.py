@@ -111,7 +111,7 @@ async def serve_node(
             coroutines.append(runner.step_meter.run_ticker())
     else:
         probes.router = node = build_protocol_node(runner, config, directory, cleanup)
-        if config.layout.settings.real_time_priority:
+        if priorities.may_raise_priority(config):
             _add_step_hook(runner, priorities.build_core_yielder())
         maps = node.maps
         runner.start(node)

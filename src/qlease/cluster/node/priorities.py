@@ -45,6 +45,11 @@ SATURATED_CPU_SHARE: Final = 0.9
 LEADER_NICENESS_DECREMENT: Final = 6
 
 
+def may_raise_priority(config: ClusterConfig) -> bool:
+    """A busy node with a raised priority would starve a one-core host's network. See journal/small-hosts.md."""
+    return config.layout.settings.real_time_priority and (config.is_local or len(os.sched_getaffinity(0)) > 1)
+
+
 def is_oversubscribed(config: ClusterConfig) -> bool:
     """Return whether workers outnumber the cores. With a higher priority they would then starve the replicas."""
     return config.is_local and config.layout.worker_count > len(os.sched_getaffinity(0))
@@ -59,7 +64,7 @@ def request_cluster_share(config: ClusterConfig) -> bool:
 
     A kernel that shares the CPU by session gives a whole cluster in one session the weight of any one other job.
     """
-    has_weight = config.layout.settings.real_time_priority and set_session_niceness(CLUSTER_NICENESS)
+    has_weight = may_raise_priority(config) and set_session_niceness(CLUSTER_NICENESS)
     return config.is_local and not has_weight and not is_oversubscribed(config)
 
 
@@ -74,7 +79,7 @@ async def lower_session_share(name: str) -> None:
 
 def request_low_latency(config: ClusterConfig) -> None:
     """Take real-time priority or, if that is off or refused, what an unprivileged process may."""
-    if not (config.layout.settings.real_time_priority and request_real_time_priority()):
+    if not (may_raise_priority(config) and request_real_time_priority()):
         request_short_time_slice()
 
 

@@ -1,0 +1,60 @@
+# Where the time goes
+
+The main job at full size is `service` on `xlarge`: 400 one-core hosts with TLS and 2 ms of round trip, 5 coordinators, 11 regions, fsync on, `time_scale` 1, every answer checked.
+The hosts' speeds differ twofold, and their traffic passes through a tunnel on the same core. `benchmarks/time_breakdown.py` made the tables.
+
+Arrivals never end, so no host finishes. The phases are therefore those of single programs, and the hosts' shares are over the whole measured window.
+*Computing* is the user time of the cluster's processes. *Kernel* is mostly sending and receiving, and *other processes* is the tunnel. An idle host waits for arrivals or for its next tick.
+
+## Before the changes to the backbone
+
+`--scale 0.6`, 36 shards, from 15 to 50 s. One run.
+
+| | Remote operations/s | How it is counted |
+|---|---|---|
+| Measured | 215,864 | Committed results |
+| Offered | 226,389 | The workload's files |
+| The links' limit | 657,959 | All links' rates, divided by the fewest pairs that the programs need |
+| The hosts' limit at today's cost | About 730,000 | 118 cores were computing or sending, so 546 us per operation, on 400 equal hosts |
+| The controllers' limit | About 300,000 | Their 11 hosts were 71% busy |
+
+| Completed programs | Phase, s | Median | 90% | 99% | Last | Slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| large/adjacent: 2,270 of 2,270 | Submit: compile, admit, commit | 0.21 | 0.63 | 1.29 | 1.62 | 0.54 |
+| | Run, to the last committed result | 1.40 | 3.34 | 6.17 | 11.18 | 7.72 |
+| | The least that physics allows for it | 0.24 | 0.66 | 1.32 | 1.76 | 1.16 |
+| | Sample | 0.05 | 0.13 | 0.35 | 1.76 | 0.15 |
+| | Wait | 1.79 | 3.83 | 6.97 | 12.44 | 8.39 |
+| large/pinned: 219 of 517 | Submit: compile, admit, commit | 0.22 | 0.73 | 1.32 | 1.63 | 0.69 |
+| | Run, to the last committed result | 5.82 | 13.07 | 24.36 | 44.56 | 38.17 |
+| | The least that physics allows for it | 0.60 | 1.48 | 2.55 | 3.60 | 2.26 |
+| | Sample | 0.05 | 0.13 | 0.28 | 0.30 | 0.07 |
+| | Wait | 6.10 | 13.34 | 25.37 | 44.88 | 38.88 |
+| small/single: 12,212 of 12,212 | Submit: compile, admit, commit | 0.19 | 0.59 | 1.24 | 1.77 | 0.66 |
+| | Run, to the last committed result | 0.41 | 0.55 | 1.16 | 3.78 | 1.63 |
+| | Sample | 0.05 | 0.11 | 0.25 | 1.79 | 0.16 |
+| | Wait | 0.69 | 1.15 | 2.08 | 4.00 | 2.44 |
+
+No class waited in a queue for over 0.8 s. The unfinished pinned programs were cancelled 40 s after the last arrival.
+
+| Roles | Hosts | Computing, % | Kernel | Other processes | Disk wait | Hypervisor | Idle | Not idle: median; 90%; busiest | TCP segments/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| backbone | 1 | 27 | 16 | 1 | 0 | 18 | 39 | 62; 62; 62 | 6,674 |
+| catalog | 5 | 13 | 12 | 2 | 1 | 8 | 65 | 21; 63; 70 | 5,262 |
+| controller | 11 | 50 | 18 | 3 | 0 | 3 | 26 | 74; 79; 88 | 10,754 |
+| executor | 44 | 27 | 17 | 3 | 0 | 6 | 48 | 49; 69; 87 | 7,295 |
+| gateway | 60 | 21 | 9 | 2 | 0 | 5 | 65 | 34; 51; 68 | 3,353 |
+| relay | 30 | 13 | 19 | 3 | 0 | 13 | 52 | 43; 78; 91 | 9,814 |
+| sampler | 35 | 13 | 5 | 1 | 0 | 5 | 78 | 22; 32; 39 | 961 |
+| scheduler | 11 | 24 | 11 | 2 | 0 | 5 | 59 | 40; 51; 58 | 3,949 |
+| shard follower | 144 | 7 | 9 | 1 | 1 | 7 | 77 | 19; 41; 77 | 1,597 |
+| shard leader | 36 | 33 | 22 | 3 | 1 | 6 | 34 | 66; 76; 83 | 14,047 |
+| spare | 5 | 7 | 5 | 1 | 0 | 3 | 86 | 7; 37; 53 | 2,574 |
+| standby scheduler | 18 | 1 | 4 | 1 | 0 | 5 | 92 | 9; 17; 28 | 753 |
+
+**Why the last were last.** They were pinned programs that cross regions, and they waited for others: the backbone was idle for 39% of its time.
+
+- Its host lost 18% to the hypervisor, and its reports were late. The 36 shards then sent each of its relays about 1,150 queries a second for its heralds. Its receipts came 240 ms late, which kept it late. The shards' timeouts caused nearly all of the 4,420 rollbacks.
+- [One executor with few rows](executor-overload.md#an-idle-executor-stopped-the-backbone) throttled it, to 1,000 operations/s at the end.
+
+So the first change is to the coordination, and the second to the controllers' work. At `--scale 1.03` the same code made 240,611/s of 398,721, refused 6% of the programs, and had 52 elections in a minute.
