@@ -34,7 +34,10 @@ At 22.9 s the catalog moved the backbone, which was alive. The log gave no reaso
 | Late pings of a busy worker look like loss | Loss counts only for a worker that is at most 30% busy |
 | Stalls of the catalog's leader caused elections | Its longer timeout applies from 25 shards, and not 49 |
 
+## The third run stalled the crossing programs
+
+[Where the time goes](where-the-time-goes.md#before-the-changes-to-the-backbone) has its tables and both causes.
+
 ## Questions for real hosts
 
-1. On 24 hosts: do the longer batches of a busy leader, and the standby connections, keep the waits of `mixed`? The cost of a frame exists only there.
-2. On 400 hosts: without those feedbacks, which role fills first as the load rises, and where does the time of hosts and programs go? One machine cannot run 400 busy processes.
+1. On 400 hosts: with bounded queries and cheaper controllers, do the crossing programs keep up, and which role fills first? One machine cannot run 400 busy processes, and the model has no hypervisor.
