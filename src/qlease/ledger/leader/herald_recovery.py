@@ -113,7 +113,9 @@ class HeraldRecovery:
         """Propose the unknown heralds of one incarnation's copies. They overtake a backlog of reports."""
         command = ListHeralds(copies[0].worker, copies[0].incarnation, [], b"")
         known_numbers, tables, metadata = self._merge_numbers(command.worker, command.incarnation), [], []
-        for copy in copies:
+        # Log time can stand still in an outage. A copy that is then ahead of it is pushed or fetched again later.
+        now_us = self._replica.read_log_time() // 1000
+        for copy in (copy for copy in copies if copy.last_birth_us + copy.offset_us < now_us):
             ranges = list_missing_ranges(known_numbers, copy.first_number, copy.next_number)
             # After a loss of entries, the run numbers of an obsolete incarnation belong to other runs.
             if ranges and copy.seen.is_continued_by(self._term):
@@ -125,9 +127,7 @@ class HeraldRecovery:
                 np.frombuffer(bytearray().join(tables), REPORT_ROW),
                 np.array(metadata).T,
             )
-            # Only past heralds are overdue. Log time can stand still in an outage, but a controller's estimate cannot.
-            limit_us = self._replica.read_log_time() // 1000 - 1
-            rows["time_us"] = np.minimum(rows["time_us"] + offsets_us.repeat(counts), limit_us)
+            rows["time_us"] += offsets_us.repeat(counts)
             rows["age_us"] = lags_us.repeat(counts)
             command.rows = rows.tobytes()
             self._replica.propose(encode_command(command))
