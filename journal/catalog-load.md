@@ -64,6 +64,16 @@ The model has none of these three, so their gain is counted and not timed:
 
 The log still takes 750 bytes per program to each follower, which is 3 MB/s.
 
+## A long step moved every scheduler
+In the next run on 400 hosts the leader had steps of 220 to 270 ms, lost its term, and its successor moved all 11 regions. Snapshots were suspected, but take 20 ms.
+The backbone's worker was silent for a changing set of shards. Each change listed the devices that are down for each of the 38 shards, with a scan of all
+links that took 7.7 ms. An index by worker and connection takes 0.09 ms, and gave equal results for 450 random faults.
+
+- A scheduler has one call in flight, so it was "silent" while the leader committed its batch. That time no longer counts.
+- If most schedulers are silent at once, the leader is the likelier cause, and waits for 3 s.
+- The devices are sent only when they change, and a scheduler builds a new `Network` only if those for new placements do.
+- The list of congested shards scanned all programs for each request, which was 10% of the leader's profile. It is now kept for a tick.
+
 ## Not done
 - **Deltas instead of whole statuses.** A shard has about 10 programs at this size, so a status is small, and repeating it is what
   repairs lost messages and failovers.

@@ -44,6 +44,33 @@ def test_paused_scheduler_commits_nothing_after_it_was_replaced():
     assert len(cluster.finish_programs()) == 3
 
 
+def test_common_silence_moves_schedulers_only_if_it_lasts():
+    cluster = RegionalCluster(region_count=4, coordinator_count=3)
+    nodes = list(map(cluster.find_scheduler, range(4)))
+    for node in nodes:
+        cluster.simulator.pause_node(node, 2 * SECOND)
+    cluster.run_for(4)
+    assert list(map(cluster.find_scheduler, range(4))) == nodes
+    for node in nodes:
+        cluster.crash_node(node)
+    cluster.run_for(4)
+    assert set(map(cluster.find_scheduler, range(4))).isdisjoint(nodes)
+
+
+def test_scheduler_that_waits_for_a_slow_commit_keeps_its_region():
+    cluster = RegionalCluster(coordinator_count=3)
+    epochs = [owner.epoch for owner in cluster.get_state().regions.assignments.owners.values()]
+    replica = cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).replica
+    set_batch_interval = replica.set_batch_interval
+    replica.set_batch_interval = lambda _: set_batch_interval(3 * SECOND // 2)
+    for _ in range(4):
+        cluster.submit(build_program((0, 1), 1))
+        cluster.run_for(1)
+    replica.set_batch_interval = set_batch_interval
+    assert len(cluster.finish_programs()) == 4
+    assert [owner.epoch for owner in cluster.get_state().regions.assignments.owners.values()] == epochs
+
+
 def test_election_in_the_catalog_moves_no_scheduler():
     cluster = RegionalCluster(coordinator_count=3)
     epochs = [owner.epoch for owner in cluster.get_state().regions.assignments.owners.values()]

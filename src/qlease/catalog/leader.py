@@ -130,6 +130,8 @@ class CatalogLeader:
         self._restoration = TaskQueue()
         self._exclusions: tuple[set[int], set[int], set[tuple[int, int]]] = (set(), set(), set())
         self._partial_outages: dict[int, set[int]] = {}
+        # The results of `list_unreachable_shards` in this tick.
+        self._avoided_shards: dict[bool, list[int]] = {}
         self._tick_ns = round(TICK_NS * max(layout.testbed.time_scale, 1.0))
         self._elected_at_ns = environment.read_clock()
         self._next_tick_ns = self._next_hints_ns = self._tick_count = 0
@@ -190,6 +192,11 @@ class CatalogLeader:
 
     def list_unreachable_shards(self, include_congested: bool = False) -> list[int]:
         """Return the shards that submissions should avoid: none, if all are silent."""
+        if include_congested not in self._avoided_shards:
+            self._avoided_shards[include_congested] = self._find_avoided_shards(include_congested)
+        return self._avoided_shards[include_congested]
+
+    def _find_avoided_shards(self, include_congested: bool) -> list[int]:
         shards, limit_ns = self.shards, _SHARD_OUTAGE_TICK_COUNT * self._tick_ns
         indexes = [shard.index for shard in shards if shard.silence_ns > limit_ns]
         congested = [
@@ -280,6 +287,7 @@ class CatalogLeader:
 
     def _run_tick(self) -> None:
         self._tick_count += 1
+        self._avoided_shards.clear()
         self.batch_interval_ns = min(_MIN_BATCH_NS + _BATCH_NS_PER_PROGRAM * len(self.state.programs), _MAX_BATCH_NS)
         self._replica.set_batch_interval(self.batch_interval_ns)
         stride = 2 if has_many_shards(self.layout) else 1

@@ -7,7 +7,7 @@ recently down twice, is only avoided by new placements.
 
 import functools
 import statistics
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Mapping, Set
 from dataclasses import dataclass
 
@@ -65,6 +65,7 @@ class WorkerMonitor:
         self.partial_outages: dict[int, set[int]] = {}
         # A device that an update of the testbed has removed stays down.
         self.retired_processors, self.retired_links = list_retired_devices(layout.testbed, layout.public_testbed)
+        self._retired_link_indexes = [i for i, link in enumerate(testbed.links) if link.ends in self.retired_links]
         self.down_processors: set[int] = set()
         self.down_links: set[int] = set()
         self.on_time_count = self.late_count = 0
@@ -206,33 +207,31 @@ class WorkerMonitor:
             self._record_outage(worker)
         self.down_processors, self.down_links = self._list_devices(keys)
 
-    def _list_devices(self, keys: set[frozenset[int]]) -> tuple[set[int], set[int]]:
+    def _list_devices(self, keys: Set[frozenset[int]]) -> tuple[set[int], set[int]]:
         """Return the processors and the links that need one of the workers or connections `keys`."""
-        layout = self._layout
-        hosts, link_hosts, controllers = (
-            layout.processor_workers,
-            layout.generator_workers,
-            layout.processor_controllers,
-        )
-        workers = {min(key) for key in keys if len(key) == 1}
-        # Without regions no other processor could replace one that only lacks its controller.
-        regions = workers.intersection(layout.regional_controllers)
-        processors = {
-            processor
-            for processor, worker in enumerate(hosts)
-            if worker in workers or controllers[processor] in regions
-        } | self.retired_processors
-        return processors, {
-            index
-            for index, (link, worker) in enumerate(zip(self._testbed.links, link_hosts, strict=True))
-            if worker in workers
-            or link.ends in self.retired_links
-            or frozenset(hosts[end] for end in link.ends) in keys
-            or any(
-                end in processors or any(frozenset((controllers[end], peer)) in keys for peer in (worker, hosts[end]))
-                for end in link.ends
-            )
-        }
+        neighbors = self._testbed.neighbors
+        processors, links = set(self.retired_processors), set(self._retired_link_indexes)
+        for key in keys:
+            key_processors, key_links = self._dependent_devices.get(key, ((), ()))
+            processors.update(key_processors)
+            links.update(key_links)
+        return processors, links.union(*(neighbors[processor].values() for processor in processors))
+
+    @functools.cached_property
+    def _dependent_devices(self) -> dict[frozenset[int], tuple[list[int], list[int]]]:
+        """By worker or connection, the processors and the links that need it directly."""
+        layout, hosts, controllers = self._layout, self._layout.processor_workers, self._layout.processor_controllers
+        devices: defaultdict[frozenset[int], tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
+        for processor, (worker, controller) in enumerate(zip(hosts, controllers, strict=True)):
+            devices[frozenset((worker,))][0].append(processor)
+            # Without regions no other processor could replace one that only lacks its controller.
+            if controller in layout.regional_controllers:
+                devices[frozenset((controller,))][0].append(processor)
+        for index, (link, worker) in enumerate(zip(self._testbed.links, layout.generator_workers, strict=True)):
+            keys = {frozenset((controllers[end], peer)) for end in link.ends for peer in (worker, hosts[end])}
+            for key in {frozenset((worker,)), frozenset(hosts[end] for end in link.ends), *keys}:
+                devices[key][1].append(index)
+        return dict(devices)
 
     def _record_outage(self, worker: int) -> None:
         now_ns, window_ns = self._environment.read_clock(), UNRELIABLE_NS * self._time_scale

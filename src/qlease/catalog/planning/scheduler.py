@@ -113,7 +113,7 @@ class Scheduler:
     def set_devices(self, devices: DeviceState) -> None:
         if devices == self._devices:
             return
-        self._devices, reconciler = devices, self.reconciler
+        previous, self._devices, reconciler = self._devices, devices, self.reconciler
 
         def can_continue(program_id: str, footprint: Footprint) -> bool:
             if not devices.shard_exclusions:
@@ -123,7 +123,9 @@ class Scheduler:
                 footprint.resources.tolist()
             )
 
-        network = Network(reconciler.dispatcher.network.model, *devices.excluded)
+        network = reconciler.dispatcher.network
+        if devices.excluded != previous.excluded:
+            network = Network(network.model, *devices.excluded)
         reconciler.dispatcher.set_network(network, reconciler.read_time_s(), can_continue)
         reconciler.needs_dispatch = True
 

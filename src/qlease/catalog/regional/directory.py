@@ -36,6 +36,10 @@ _STANDBY_TICK_COUNT = 8
 # A new scheduler is silent while it restores its table, for this many ticks and one more per so many records.
 _RESTORATION_TICK_COUNT = 4
 _RESTORED_RECORDS_PER_TICK = 40
+# While most schedulers, and at least this many, are about to count as silent, the fault is probably the leader's. They
+# then get this many ticks.
+_MIN_COMMON_SILENCE_COUNT = 3
+_COMMON_SILENCE_TICK_COUNT = 12
 _SYNC_REQUEST = bytes([Kind.CATALOG])
 
 _logger = logging.getLogger(__name__)
@@ -43,12 +47,16 @@ _logger = logging.getLogger(__name__)
 
 @dataclass
 class _Region:
-    """`heard_tick` is that of its scheduler's last call, and `preferred_ticks` the span of its first node's calls."""
+    """`heard_tick` is that of its scheduler's last call, and `preferred_ticks` the span of its first node's calls.
+
+    A scheduler makes no further call while its last batch `is_committing`.
+    """
 
     nodes: list[str]
     heard_tick: int = 0
     preferred_ticks: tuple[int, int] = (0, 0)
     is_assigning: bool = False
+    is_committing: bool = False
     renewed_ids: set[str] = field(default_factory=set)
     backlog: Backlog = field(default_factory=Backlog)
     usage_s: Usage = field(default_factory=lambda: ({}, {}))
@@ -70,9 +78,10 @@ class RegionDirectory:
         self._usage_s: Usage = ({}, {})
         self._devices = DeviceState()
         self._conditions: ClusterConditions | None = None
-        # A random origin keeps the ticks of two leaders apart.
-        self._first_tick = replica.generate_id() >> 2
+        # A random origin keeps the ticks and versions of two leaders apart.
+        self._first_tick = self._device_version = replica.generate_id() >> 2
         self._tick = 0
+        self._max_silent_tick_count = MAX_SILENT_TICK_COUNT
         self._user_version, self._users, self._quota_users = -1, list[User](), set[str]()
 
     def list_counts(self) -> list[ProgramCounts]:
@@ -89,13 +98,17 @@ class RegionDirectory:
     def run_tick(self, conditions: ClusterConditions) -> None:
         """Ask the standbys of a silent region to call. The first that does takes it over."""
         self._tick, self._conditions = self._tick + 1, conditions
+        for region in self._regions:
+            if region.is_committing:
+                region.heard_tick = max(region.heard_tick, self._tick - 1)
+        self._update_silence_limit()
         for index, region in enumerate(self._regions):
             for node in region.nodes:
                 if self._is_vacant(index, node):
                     self._replica.environment.send(node, _SYNC_REQUEST)
 
     def set_devices(self, devices: DeviceState) -> None:
-        self._devices = devices
+        self._devices, self._device_version = devices, self._device_version + 1
         self._state.regions.changed_regions.update(range(len(self._regions)))
 
     def notify_regions(self) -> None:
@@ -113,15 +126,20 @@ class RegionDirectory:
             return
         region, owner = self._regions[index], assignments.owners.get(index)
 
-        def send_update(_: object = None) -> None:
+        def send_update() -> None:
             reply.send(self._build_update(index, request))
+
+        def finish_batch(_: object) -> None:
+            region.is_committing = False
+            send_update()
 
         if owner is not None and owner.session == request.session:
             region.heard_tick = self._tick if request.epoch else self._compute_restoration_end(index)
             if request.batch is None:
                 send_update()
             else:
-                self._replica.propose(request.batch, send_update, lambda: reply.redirect(None))
+                region.is_committing = True
+                self._replica.propose(request.batch, finish_batch, lambda: reply.redirect(None))
         elif not request.epoch and self._may_take_over(index, reply.sender):
 
             def finish_assignment(_: object) -> None:
@@ -135,6 +153,13 @@ class RegionDirectory:
         else:
             reply.send(owner and owner.node)
 
+    def _update_silence_limit(self) -> None:
+        """A region without a scheduler does not count, so the regions of a new cluster get theirs at once."""
+        owned = [self._regions[index] for index in self._state.regions.assignments.owners if index < len(self._regions)]
+        count = sum(self._tick - region.heard_tick >= MAX_SILENT_TICK_COUNT - 1 for region in owned)
+        is_common = count >= max(len(self._regions) // 2 + 1, _MIN_COMMON_SILENCE_COUNT)
+        self._max_silent_tick_count = _COMMON_SILENCE_TICK_COUNT if is_common else MAX_SILENT_TICK_COUNT
+
     def _compute_restoration_end(self, index: int) -> int:
         record_count = len(self._state.regions.list_records(index))
         return self._tick + _RESTORATION_TICK_COUNT + record_count // _RESTORED_RECORDS_PER_TICK
@@ -143,7 +168,7 @@ class RegionDirectory:
         """The first standby gets one tick of precedence, because the planner has left room on its host."""
         region, owner = self._regions[index], self._state.regions.assignments.owners.get(index)
         standbys = [name for name in region.nodes if owner is None or name != owner.node]
-        return self._tick - region.heard_tick >= MAX_SILENT_TICK_COUNT + (node in standbys[1:])
+        return self._tick - region.heard_tick >= self._max_silent_tick_count + (node in standbys[1:])
 
     def _may_take_over(self, index: int, node: str) -> bool:
         region, owner = self._regions[index], self._state.regions.assignments.owners.get(index)
@@ -186,7 +211,8 @@ class RegionDirectory:
             other_counts=table.count_other_programs(index, self._quota_users),
             user_version=self._user_version,
             users=None if request.known_user_version == self._user_version else self._users,
-            devices=self._devices,
+            device_version=self._device_version,
+            devices=None if request.known_device_version == self._device_version else self._devices,
             tick=tick,
             conditions=None if request.known_tick == tick else self._conditions,
             other_backlog=other_backlog,

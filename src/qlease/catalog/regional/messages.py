@@ -46,6 +46,7 @@ class SyncRegion(CatalogRequest, frozen=True, kw_only=True):
     known_revision: int = -1
     known_user_version: int = -1
     known_tick: int = 0
+    known_device_version: int = -1
 
 
 class RegionUpdate(msgspec.Struct, frozen=True, kw_only=True):
@@ -68,7 +69,8 @@ class RegionUpdate(msgspec.Struct, frozen=True, kw_only=True):
     other_counts: dict[str, int]
     user_version: int
     users: list[User] | None
-    devices: DeviceState
+    device_version: int
+    devices: DeviceState | None
     tick: int
     conditions: ClusterConditions | None
     other_backlog: Backlog | None

@@ -111,7 +111,8 @@ class SchedulerNode:
             self.scheduler.other_backlog = update.other_backlog
         if update.other_usage_s is not None:
             dispatcher.shares.other_usage_s = update.other_usage_s
-        self.scheduler.set_devices(update.devices)
+        if update.devices is not None:
+            self.scheduler.set_devices(update.devices)
         self._reconciler.pass_waiting_programs(update.idle_regions)
         if update.conditions is not None:
             self._apply_conditions(self.scheduler, update.conditions)

@@ -125,6 +125,7 @@ class RegionSession:
             known_revision=last.revision,
             known_user_version=last.user_version,
             known_tick=last.tick,
+            known_device_version=last.device_version,
         )
 
     def _send_request(self) -> None:
