@@ -500,7 +500,7 @@ def print_placement_quality(cluster):
     leader = cluster.get_leader().leader
     tables = [node.scheduler.reconciler.table for node in cluster.list_schedulers() or [leader]]
     loads = np.concatenate([item.utilization for item in leader.list_loads()])
-    programs = [program for table in tables for program in table.list_running() if not program.is_guest]
+    programs = [program for table in tables for program in table.list_running() if not program.is_foreign]
     hop_count = statistics.mean(program.plan.footprint.mean_hop_count for program in programs)
     print(f"{hop_count:.3f} hops; link load {loads.mean():.2f}, deviation {loads.std():.3f}, highest {loads.max():.2f}")
 

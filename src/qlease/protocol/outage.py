@@ -126,5 +126,5 @@ def describe_group_outage(
     return (
         f"{cause}. Start each missing replica, even on an empty disk: `qlease cluster start-node {missing[0]} "
         f"--data-dir {data_directory}` on its host. Replace a lost host with `qlease cluster replace-host OLD NEW`, "
-        "or give up its disks with `qlease cluster remove-host HOST --lost`"
+        "or declare its disks lost with `qlease cluster remove-host HOST --lost`"
     )

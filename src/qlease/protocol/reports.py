@@ -110,7 +110,7 @@ class FrameReport(msgspec.Struct, array_like=True, gc=False):
 
 
 class AbortReport(msgspec.Struct, array_like=True, gc=False):
-    """From a processor that gave up an attempt. `outcome` is the `Outcome` of the attempt's pairs."""
+    """From a processor that aborted an attempt. `outcome` is the `Outcome` of the attempt's pairs."""
 
     run: int
     key: int
@@ -118,7 +118,7 @@ class AbortReport(msgspec.Struct, array_like=True, gc=False):
 
 
 class ReadyReport(msgspec.Struct, array_like=True, gc=False):
-    """From the controller: attempt `key` has the pool `pair` (hop, sequence). `SPARE_KEY` releases it for good.
+    """From the controller: attempt `key` has the pool `pair` (hop, sequence). `SPARE_KEY` releases it permanently.
 
     Up to 0.6.0, an end sent its `route` and its deadline in network time, or an empty route to withdraw the attempt.
     """

@@ -66,7 +66,7 @@ class ForcedRecovery:
         self._finished_names.update(name for name, item in statuses.items() if item.history_id == self._history_id)
         actions = self._salvage_replicas(statuses, now_ns) if self._survivor is None else {}
         if self._survivor is not None:
-            # The others give up nothing until the survivor has the new history.
+            # The others discard nothing until the survivor has the new history.
             names = self.list_unfinished_names() if self._survivor in self._finished_names else [self._survivor]
             for name in filter(statuses.__contains__, names):
                 needs_reset = name in self._diverged_names and not statuses[name].is_blank

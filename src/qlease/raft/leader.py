@@ -1,4 +1,4 @@
-"""What a replica does during one term as leader: batch, replicate, commit, and give up leadership."""
+"""What a replica does during one term as leader: batch, replicate, commit, and step down."""
 
 import logging
 from typing import Final

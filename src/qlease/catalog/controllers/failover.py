@@ -25,14 +25,14 @@ _DEAD_TICKS: Final = 8
 # A worker that a shard reports silent has lost its runs already. If an idle spare answers, it moves after this long.
 _SILENT_TICKS: Final = 2
 # A live worker moves after this long without its relays or a shard, whose leader steps down sooner if that helps.
-# Nothing tests those paths of its home while it is away, so it stays away for `_RELAPSE_TICKS`.
+# Nothing tests those paths of its home while it is away, so it stays away for `_FLAP_TICKS`.
 _DISCONNECTED_TICKS: Final = 24
 # The nodes of a new cluster start in any order, so one that has never answered gets longer.
 _START_TICKS: Final = 80
 # A first start compiles the kernel, so that time grows by this multiple of the time until the first node answers.
 _START_SPREAD_FACTOR: Final = 2
-# A worker that left its home again within `_RELAPSE_TICKS` of a return stays away for at least `_PENALTY_TICKS`.
-_RELAPSE_TICKS: Final = 480
+# A worker that left its home again within `_FLAP_TICKS` of a return stays away for at least `_PENALTY_TICKS`.
+_FLAP_TICKS: Final = 480
 _PENALTY_TICKS: Final = 80
 # Shard leaders and relays get the table this often while a worker is away, in case they are new.
 _BROADCAST_TICKS: Final = 16
@@ -195,7 +195,7 @@ class _WorkerMover:
         self._probe_nodes()
         self._reported_nodes = reported_nodes
         if self._tick > self._broadcast_tick and router.owners:
-            self._broadcast_tick = self._tick + (_BROADCAST_TICKS if away else _RELAPSE_TICKS)
+            self._broadcast_tick = self._tick + (_BROADCAST_TICKS if away else _FLAP_TICKS)
             self._broadcast_table()
         avoided = {worker for worker in away if self._tick < self._avoided_until_ticks.get(worker, 0)}
         self._return_workers({worker: owner for worker, owner in away.items() if worker not in avoided})
@@ -251,7 +251,7 @@ class _WorkerMover:
                 self._move_worker_away(worker, adopter, "its node is dead" if is_dead else "it is disconnected")
 
     def _move_worker_away(self, worker: str, adopter: str, reason: str) -> None:
-        if self._tick - self._return_ticks.get(worker, -_RELAPSE_TICKS) < _RELAPSE_TICKS:
+        if self._tick - self._return_ticks.get(worker, -_FLAP_TICKS) < _FLAP_TICKS:
             self._earliest_return_ticks[worker] = self._tick + _PENALTY_TICKS
         self._propose_move(worker, adopter, reason)
 
@@ -275,13 +275,13 @@ class _WorkerMover:
         elif not should_move and probe.is_adopter_disconnected:
             rejected.add(probe.adopter)
             # Otherwise the end of the partition would move a worker that has not yet reconnected.
-            self._settled_until_ticks[worker] = self._tick + _RELAPSE_TICKS
+            self._settled_until_ticks[worker] = self._tick + _FLAP_TICKS
         return probe.adopter if should_move else None
 
     def _list_peer_groups(self, worker: str) -> list[list[str]]:
         """Return the relays of `worker` as one group, and one for each shard that has recently reported it silent."""
         silences = self._silence_ticks[worker].items()
-        groups = [[self._shard_leaders[shard]] for shard, tick in silences if self._tick - tick < _RELAPSE_TICKS]
+        groups = [[self._shard_leaders[shard]] for shard, tick in silences if self._tick - tick < _FLAP_TICKS]
         return [*groups, list_candidates(self._layout, get_node_index(worker))]
 
     def _propose_move(self, worker: str, node: str, reason: str) -> None:
@@ -294,7 +294,7 @@ class _WorkerMover:
             if node == worker:
                 self._return_ticks[worker] = self._tick
             if self._is_disconnected(worker):
-                until_tick = self._tick + _RELAPSE_TICKS
+                until_tick = self._tick + _FLAP_TICKS
                 self._avoided_until_ticks[previous.node] = self._settled_until_ticks[worker] = until_tick
             else:
                 self._settled_until_ticks.pop(worker, None)

@@ -146,7 +146,7 @@ class ProgramReconciler(abc.ABC):
         released = []
         for program_id in sorted(self._shard_ids[shard.index]):
             program, progress = self.table.programs[program_id], shard.programs.get(program_id)
-            if program.is_guest and (progress is None or progress.is_sampling):
+            if program.is_foreign and (progress is None or progress.is_sampling):
                 continue
             if progress is None:
                 has_lapsed = can_lapse and max(program.admitted_at_s, program.renewed_at_s) < lapsed_before_s
@@ -252,7 +252,7 @@ class ProgramReconciler(abc.ABC):
             step = _DEADLINE_PROGRESS_STEP
         if abs(fraction - program.remaining_fraction) >= step:
             self.table.set_remaining_fraction(program, max(fraction, 0.0))
-        if progress.placement_version > self._versions[program.id] and not program.is_guest:
+        if progress.placement_version > self._versions[program.id] and not program.is_foreign:
             self._commit_program(program, self._choose_version(progress.placement_version))
 
     def _forget_program(self, program: ScheduledProgram, *, is_charged: bool = True) -> None:

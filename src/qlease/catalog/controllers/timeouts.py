@@ -59,7 +59,7 @@ class TimeoutMonitor:
         elapsed_s, self._unchecked_s = self._unchecked_s, 0.0
         self._stalls = {program: stall for program, stall in self._stalls.items() if program.id in self._table.programs}
         for program in self._table.list_running():
-            if not program.is_guest:
+            if not program.is_foreign:
                 self._check_progress(program, elapsed_s)
 
     def _check_progress(self, program: ScheduledProgram, elapsed_s: float) -> None:

@@ -131,16 +131,16 @@ class Scheduler:
 
     def measure_backlog(self) -> Backlog:
         sampling = self.reconciler.sampling
-        programs = [program for program in self.reconciler.table.programs.values() if not program.is_guest]
+        programs = [program for program in self.reconciler.table.programs.values() if not program.is_foreign]
         disk_bytes = estimate_disk_bytes([program.demand for program in programs] + sampling.list_demands())
         return Backlog(disk_bytes + estimate_circuit_bytes(programs), sampling.sum_costs_s(), dict(sampling.counts))
 
     def count_programs(self) -> ProgramCounts:
         table = self.reconciler.table
-        guest_counts = Counter(program.user for program in table.list_running() if program.is_guest)
+        foreign_counts = Counter(program.user for program in table.list_running() if program.is_foreign)
         return ProgramCounts(
-            table.active_counts - guest_counts,
-            table.running_counts - guest_counts,
+            table.active_counts - foreign_counts,
+            table.running_counts - foreign_counts,
             sum(
                 program.blocker is not None and program.blocker.resource == "devices"
                 for program in table.list_waiting()

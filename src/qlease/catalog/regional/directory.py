@@ -165,7 +165,7 @@ class RegionDirectory:
         return self._tick + _RESTORATION_TICK_COUNT + record_count // _RESTORED_RECORDS_PER_TICK
 
     def _is_vacant(self, index: int, node: str) -> bool:
-        """The first standby gets one tick of precedence, because the planner has left room on its host."""
+        """The first standby gets one tick of precedence, because the planner has left capacity on its host."""
         region, owner = self._regions[index], self._state.regions.assignments.owners.get(index)
         standbys = [name for name in region.nodes if owner is None or name != owner.node]
         return self._tick - region.heard_tick >= self._max_silent_tick_count + (node in standbys[1:])

@@ -1,6 +1,6 @@
-"""The programs of one region's scheduler, and its *guests*: those of another region for which it holds devices.
+"""A region's own programs, and the *foreign* ones: those of another region for which it holds devices.
 
-A program that spans regions passes through their queues in ascending order. Each starts it as a guest and hands its
+A program that spans regions passes through their queues in ascending order. Each starts it as foreign and hands its
 record to the next, and the last commits the placement. It waits only for a higher region than those it holds, so no
 cycle forms. A new deadline waits nowhere: each region admits it at once, or it is refused.
 """
@@ -67,13 +67,13 @@ class RegionalReconciler(ProgramReconciler):
         self._session = session
         self._region = session.region
         self._max_queued_count = self.dispatcher.capacity.compute_share(layout.settings.max_queued_programs)
-        # The last committed record of each program in the table. That of a guest has only its last placement.
+        # The last committed record of each program in the table. That of a foreign one has only its last placement.
         self._records: dict[str, CatalogEntry] = {}
         # The last record of each that this scheduler has proposed or received.
         self._proposed: dict[str, CatalogEntry] = {}
         # By former owner of a new program's ID, the log time until which that shard may still create it.
         self._followed_until_s: dict[int, float] = {}
-        self._guest_ids: set[str] = set()
+        self._foreign_ids: set[str] = set()
         self._sampling_ids: list[set[str]] = [set() for _ in self.shards]
         # The programs that leave the table once the dispatcher is between two steps.
         self._departed: dict[ScheduledProgram, None] = {}
@@ -85,7 +85,7 @@ class RegionalReconciler(ProgramReconciler):
 
     def owns_program(self, program_id: str) -> bool:
         program = self.table.programs.get(program_id)
-        return program is not None and not program.is_guest and program not in self._departed
+        return program is not None and not program.is_foreign and program not in self._departed
 
     def list_unfinished_programs(self, shard: int, min_age_s: float) -> None:
         """The catalog's leader lists them for all regions."""
@@ -148,7 +148,7 @@ class RegionalReconciler(ProgramReconciler):
                         self._store_record(record)
                     elif self._is_current(record):
                         self._drop_program(record.program_id)
-        self._update_guests({hold.program_id: hold for hold in update.holds})
+        self._update_foreign_programs({hold.program_id: hold for hold in update.holds})
         for record in update.records:
             self._drop_program(record.program_id)
             run_steps(self._restore_program(record))
@@ -212,10 +212,10 @@ class RegionalReconciler(ProgramReconciler):
         if self._is_current(record):
             self._records[record.program_id] = record
             if self._region in record.holders:
-                self._guest_ids.add(record.program_id)
+                self._foreign_ids.add(record.program_id)
 
-    def _update_guests(self, holds: dict[str, PlaceProgram]) -> None:
-        for program_id in sorted(self._guest_ids):
+    def _update_foreign_programs(self, holds: dict[str, PlaceProgram]) -> None:
+        for program_id in sorted(self._foreign_ids):
             record = self._records[program_id]
             if (hold := holds.get(program_id)) is None:
                 self._drop_program(program_id, is_charged=record.placement is not None)
@@ -258,7 +258,7 @@ class RegionalReconciler(ProgramReconciler):
 
     def _restore_regional_fields(self, program: ScheduledProgram, record: CatalogEntry) -> None:
         self._proposed[program.id], program.commit_timeout_s = record, record.commit_timeout_s
-        program.is_guest = record.region != self._region
+        program.is_foreign = record.region != self._region
         self._store_record(record)
         if program.is_waiting and record.reserved_placement is not None:
             program.fixed_plan = self._measure_reserved_plan(record)
@@ -300,7 +300,7 @@ class RegionalReconciler(ProgramReconciler):
         super()._forget_program(program, is_charged=is_charged)
         self._records.pop(program.id, None)
         self._proposed.pop(program.id, None)
-        self._guest_ids.discard(program.id)
+        self._foreign_ids.discard(program.id)
         self._departed.pop(program, None)
 
     def _release_programs(self, programs: list[ScheduledProgram], shard: ShardFollower) -> None:
@@ -318,7 +318,7 @@ class RegionalReconciler(ProgramReconciler):
     def _handle_placement_change(self, program: ScheduledProgram) -> None:
         if program in self._departed:
             return
-        if not program.is_guest:
+        if not program.is_foreign:
             super()._handle_placement_change(program)
         elif not program.is_running:
             self._departed[program] = None
@@ -350,15 +350,15 @@ class RegionalReconciler(ProgramReconciler):
         if not (missing := sorted(set(regions) - {region, *holders})):
             return replace(record, holders=holders)
         is_provisional = program.demand.deadline_s is not None and (last is None or last.is_provisional)
-        program.is_guest = is_provisional or (region in regions and region < missing[0])
-        if not program.is_guest:
+        program.is_foreign = is_provisional or (region in regions and region < missing[0])
+        if not program.is_foreign:
             self._departed[program] = None
         return replace(
             record,
             version=record.version if last is not None and last.version else 0,
             placement=None,
             region=missing[0],
-            holders=(*holders, region) if program.is_guest else (),
+            holders=(*holders, region) if program.is_foreign else (),
             reserved_placement=plan.placement if is_provisional or len(regions) > 1 else None,
             is_provisional=is_provisional,
         )

@@ -24,7 +24,7 @@ class _Change(msgspec.Struct, frozen=True, tag=True, array_like=True):
 class AdmitRecords(_Change, frozen=True):
     """Add those `records` of one user whose IDs are new, or none of them.
 
-    They will also wait in `other_regions`, so the user must have room there in a queue of `max_queued_count`.
+    They will also wait in `other_regions`, so the user must have capacity there in a queue of `max_queued_count`.
     """
 
     records: list[CatalogEntry]

@@ -22,7 +22,7 @@ from qlease.sampler.circuit.operations import Integers, Operations
 from qlease.sampler.noise.channels import Errors
 from qlease.sampler.planning.histories import HistoryTrial, run_history_trial
 
-# The modelled time of one simulation of the whole circuit, beyond which each trial method gives up.
+# The modelled time of one simulation of the whole circuit, beyond which each trial method aborts.
 # A circuit with errors needs a simulation for most shots, so its limits are a share of these.
 TRIAL_LIMITS_S: dict[Method, float] = {
     "matrix-product state": 1.5,

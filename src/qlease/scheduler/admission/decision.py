@@ -61,7 +61,7 @@ class Admission:
         return quota is not None and self._dispatcher.quota_gate.count_unfinished(user) + new_count > quota
 
     def plan_admission(self, program: ScheduledProgram) -> Steps[tuple[Plan, Blocker | None]]:
-        """Return a plan for a new program and what it must wait for. Raise if it is impossible for now or for good."""
+        """Return a plan for a new program and what it must wait for. Raise if it is infeasible or over a limit."""
         plan, blocker = yield from self._dispatcher.plan_start(program)
         if plan is None:
             assert blocker is not None

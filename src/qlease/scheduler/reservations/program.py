@@ -57,7 +57,7 @@ class ScheduledProgram:
     A run that has committed nothing is not preempted within `commit_timeout_s`.
     It `is_light` if its present run started on overloaded links, as that of a light user.
     The programs of a `sequence` share that list, and take over the plan of its first in turn; see `batch_planner`.
-    Other regions may hold devices for its `fixed_plan`. It `is_guest` while this region does so for another.
+    Other regions may hold devices for its `fixed_plan`. It `is_foreign` while this region does so for another.
     """
 
     id: str
@@ -81,7 +81,7 @@ class ScheduledProgram:
     commit_timeout_s: float = 0.0
     preemption_count: int = 0
     fixed_plan: Plan | None = None
-    is_guest: bool = False
+    is_foreign: bool = False
     sequence: list["ScheduledProgram"] = field(default_factory=list, repr=False)
     # Both matter only until the program appears in its shard.
     memory_bytes: int = 0

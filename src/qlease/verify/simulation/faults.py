@@ -84,7 +84,7 @@ class FaultInjector:
         self.log.append(f"{self._simulator.time_ns / SECOND:.4f} s: {kind}, {details}")
 
     def lose_host(self, host: str) -> bool:
-        """Stop `host` for good and return True, unless more than a minority of a group would then have lost data."""
+        """Stop `host` permanently and return True, unless more than a minority of a group would then have lost data."""
         self._forget_repaired_disks()
         names = [name for name in self._cluster.list_nodes_on(host) if name in self._cluster.disks]
         if is_tolerated := all(map(self._may_damage_disk, names)):
