@@ -1,19 +1,23 @@
 """Every traced herald is in the pair stream within P5's limit, whatever stops its worker. All times are virtual."""
 
+from collections import Counter
 from random import Random
+from statistics import median
 
+import msgspec
 import pytest
 
 from qlease.devices.region.control import Controller
 from qlease.ledger.leader.herald_recovery import HeraldRecovery
 from qlease.ledger.service import LedgerService
 from qlease.model.time_units import MILLISECOND, SECOND
-from qlease.protocol.herald_copies import HeraldStore, decode_batch
+from qlease.protocol.herald_copies import HeraldQuery, HeraldStore, decode_batch
 from qlease.protocol.layout import get_coordinator
 from qlease.protocol.node import Kind
 from qlease.protocol.relay_choice import list_candidates
 from qlease.protocol.report_codec import ROW, RowKind, decode_report
 from qlease.verify.audit.pair_checks import ISOLATION_CAUSE
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.simulator import START_UNIX_NS, NetworkFaults
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
@@ -154,20 +158,25 @@ def test_heralds_are_listed_within_the_limit_if_no_replica_reaches_the_first_rel
     assert_first_epoch_is_listed(cluster, job)
 
 
-def test_leader_sends_no_detour_to_a_relay_that_has_just_answered_it():
-    cluster, _, job = start_program()
-    leader, events = cluster.find_leader(cluster.groups[1]), []
+def test_relay_gets_few_queries_from_each_of_many_shards_while_their_controller_stays_late():
+    cluster = SimulatedCluster(build_layout(build_line_testbed(4), 2, coordinator_count=3, shard_count=36))
+    assert cluster.wait_until_ready()
+    jobs = [submit_mirror_program(cluster, (0, 1) * 4, gate_count=600) for _ in range(60)]
+    wait_for_results(cluster, jobs[0], 5 * SECOND)
+    query_counts = Counter()
 
-    def record_payload(sender, receiver, payload):
-        if leader in (sender, receiver) and payload[0] in (Kind.HERALD_QUERY, Kind.HERALD_DETOUR, Kind.HERALD_RESPONSE):
-            events.append(payload[0])
-        return payload
+    def drop_report(_, receiver, payload):
+        if payload[0] == Kind.HERALD_QUERY:
+            query_counts[receiver, msgspec.msgpack.decode(payload[1:], type=HeraldQuery).shard] += 1
+        return None if payload[0] == Kind.REPORT else payload
 
-    cluster.simulator.interceptor = record_payload
-    crash_worker(cluster, WORKER)
-    cluster.simulator.run_for(900 * MILLISECOND)
-    assert 0 < events.count(Kind.HERALD_DETOUR) < events.count(Kind.HERALD_QUERY)
-    assert_first_epoch_is_listed(cluster, job)
+    cluster.simulator.interceptor = drop_report
+    cluster.simulator.run_for(SECOND)
+    query_counts.clear()
+    cluster.simulator.run_for(2 * SECOND)
+    assert len({shard for _, shard in query_counts}) >= 20
+    # A shard whose first run starts in this time also sends its first queries, both ways.
+    assert median(query_counts.values()) <= 8 and max(query_counts.values()) <= 14
 
 
 def test_leader_lists_the_copies_in_its_own_store_although_every_query_is_lost():

@@ -266,7 +266,7 @@ class LedgerService(ReplicatedService):
         if response.copies[0].shard != self.state.shard:
             self._heralds.add_copies(response.copies, 0)
         elif self._leases is not None:
-            self._leases.recovery.handle_response(sender, response)
+            self._leases.recovery.handle_response(response)
         elif sender == response.holder and leader in self.replica.peers:
             self.environment.send(leader, payload)
 
@@ -359,7 +359,7 @@ class LedgerService(ReplicatedService):
                 reply.send(queries.get_demand(program_id, self.replica.read_log_time()))
             case api.FetchHeralds():
                 assert self._leases is not None
-                has_queried = self._leases.recovery.query_holders(self.replica.read_log_time() // 1000, 0)
+                has_queried = self._leases.recovery.query_late_controllers(self.replica.read_log_time() // 1000)
                 if has_queried:
                     self._after_barrier(reply, lambda: reply.send(True))
                 else:

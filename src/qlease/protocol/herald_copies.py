@@ -22,7 +22,7 @@ from qlease.protocol.reports import SeenHistory
 
 FIRST_HERALD_NUMBER: Final = 1
 PUSH_INTERVAL_NS: Final = 100 * MILLISECOND
-_MAX_RESPONSE_BYTES: Final = 256 << 10
+MAX_RESPONSE_BYTES: Final = 256 << 10
 # A push goes to every replica, and each passes it on to the leader.
 _MAX_PUSH_BYTES: Final = 32 << 10
 
@@ -69,12 +69,14 @@ class HeraldQuery(msgspec.Struct, array_like=True):
     """Asks for the heralds up to log time `before_us`.
 
     By incarnation, `known_numbers` has those to omit, and `settled_numbers` those that no later leader needs either.
+    The holder pushes none of those incarnations' copies for `push_delay_ns`.
     """
 
     shard: int
     before_us: int
     known_numbers: dict[int, list[int]]
     settled_numbers: dict[int, list[int]]
+    push_delay_ns: int = PUSH_INTERVAL_NS
 
 
 class HeraldResponse(msgspec.Struct, array_like=True):
@@ -196,13 +198,13 @@ class HeraldStore:
         for incarnation, known_numbers in query.known_numbers.items():
             self.remove_copies(query.shard, incarnation, query.settled_numbers.get(incarnation, []))
             if (stored := self._copies.get((query.shard, incarnation))) is not None:
-                stored.push_ns = self._environment.read_clock() + PUSH_INTERVAL_NS
+                stored.push_ns = self._environment.read_clock() + query.push_delay_ns
                 copies = (
                     copy
                     for _, (copy, _) in sorted(stored.items.items())
                     if copy.last_birth_us + copy.offset_us <= query.before_us and _is_missing(copy, known_numbers)
                 )
-                if taken := _take_copies(copies, _MAX_RESPONSE_BYTES):
+                if taken := _take_copies(copies, MAX_RESPONSE_BYTES):
                     responses.append(HeraldResponse(self._environment.name, False, taken))
         return responses
 

@@ -1,6 +1,7 @@
 """Fetches from the relays the heralds that a controller is late to report, so that they are listed in time for P5."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
+from dataclasses import dataclass
 from typing import Final
 
 import numpy as np
@@ -9,8 +10,10 @@ from qlease.ledger.state.commands import ListHeralds, encode_command
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.tables import REPORT_ROW
 from qlease.model.ranges import add_range, list_missing_ranges
-from qlease.model.time_units import MILLISECOND
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.herald_copies import (
+    MAX_RESPONSE_BYTES,
+    PUSH_INTERVAL_NS,
     HeraldCopy,
     HeraldQuery,
     HeraldResponse,
@@ -29,6 +32,23 @@ QUERY_INTERVAL_NS: Final = 50 * MILLISECOND
 QUERY_LEAD_NS: Final = 200 * MILLISECOND
 # The queries for a revoked run end after this many timeouts of the sweep. The holders push any later herald.
 _QUERY_DURATION_FACTOR: Final = 4
+# A controller that has become late is queried this many times, at `QUERY_INTERVAL_NS`.
+_FIRST_QUERY_COUNT: Final = 3
+# One that stays late is queried at a longer interval, because every shard may be asking the same relays, whose delay
+# makes it later still. A query covers all past heralds, so each herald is in two of them before its sweep.
+MIN_REPEAT_INTERVAL_NS: Final = 150 * MILLISECOND
+MAX_REPEAT_INTERVAL_NS: Final = 250 * MILLISECOND
+_REPEAT_INTERVAL_PER_SHARD_NS: Final = 7 * MILLISECOND
+# A controller that is late again within this time counts as having stayed late.
+_SCHEDULE_LIFETIME_NS: Final = SECOND
+
+
+@dataclass(slots=True)
+class _QuerySchedule:
+    """The log time of a late controller's next query, and the number of its earlier ones."""
+
+    due_us: int
+    query_count: int = 0
 
 
 class HeraldRecovery:
@@ -47,53 +67,69 @@ class HeraldRecovery:
         self._store = store
         self._replica = replica
         self._term = term
-        self._query_due_us = self._sweep_us = 0
+        self._check_due_us = self._sweep_us = 0
         # During a change of the cluster map, the copies may be where either layout sends them.
         self.layouts = [state.layout]
-        self._query_count = 0
-        # By holder, `_query_count` at its last answer that came through no follower.
-        self._answered_counts: dict[str, int] = {}
+        self._schedules: dict[int, _QuerySchedule] = {}
+        self._detour_counts: Counter[str] = Counter()
         # By incarnation, the numbers of the heralds that are listed or that this term has queued.
         self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
         # By worker, its incarnation and the log time at which this leader first saw that.
         self._incarnations: dict[int, tuple[int, int]] = {}
 
     def send_queries(self, now_us: int, sweep_ns: int) -> None:
-        """Ask for the overdue heralds, if a query is due at log time `now_us`."""
-        if now_us >= self._query_due_us:
-            self._query_due_us, self._sweep_us = now_us + QUERY_INTERVAL_NS // 1000, sweep_ns // 1000
-            self.query_holders(now_us, (sweep_ns - QUERY_LEAD_NS) // 1000)
+        """Ask for the heralds of the late controllers whose query is due at log time `now_us`."""
+        if now_us < self._check_due_us:
+            return
+        self._check_due_us, self._sweep_us = now_us + QUERY_INTERVAL_NS // 1000, sweep_ns // 1000
+        for worker in sorted(self._find_late_controllers(now_us, now_us - (sweep_ns - QUERY_LEAD_NS) // 1000)):
+            schedule = self._schedules.get(worker)
+            if schedule is None or now_us - schedule.due_us > _SCHEDULE_LIFETIME_NS // 1000:
+                schedule = self._schedules[worker] = _QuerySchedule(now_us)
+            if now_us >= schedule.due_us:
+                schedule.query_count += 1
+                is_repeated_soon = schedule.query_count < _FIRST_QUERY_COUNT
+                schedule.due_us = now_us + (0 if is_repeated_soon else self._compute_repeat_interval_ns() // 1000)
+                self._query_holders(worker, now_us, schedule.query_count)
 
-    def query_holders(self, now_us: int, min_age_us: int) -> bool:
-        """Ask the relays of the late controllers, and return whether there are any.
+    def query_late_controllers(self, now_us: int) -> bool:
+        """Ask for every herald that a controller has not reported by `now_us`, and return whether there may be any."""
+        workers = sorted(self._find_late_controllers(now_us, now_us))
+        for worker in workers:
+            self._query_holders(worker, now_us, 1)
+        return bool(workers)
 
-        The followers take turns to forward a second query, unless the relay has just answered this leader itself.
+    def _compute_repeat_interval_ns(self) -> int:
+        """A repeat is sent at the first check after its time, so this leaves out half of the time between checks."""
+        interval_ns = _REPEAT_INTERVAL_PER_SHARD_NS * self._state.layout.shard_count
+        return min(max(interval_ns, MIN_REPEAT_INTERVAL_NS), MAX_REPEAT_INTERVAL_NS) - QUERY_INTERVAL_NS // 2
+
+    def _query_holders(self, worker: int, now_us: int, query_count: int) -> None:
+        """Ask each relay of `worker` for all heralds up to `now_us`, directly and through the followers in turn.
+
+        After the first `_FIRST_QUERY_COUNT`, the queries to a relay alternate between those two ways.
         """
-        state, name, before_us = self._state, self._environment.name, now_us - min_age_us
-        queries: defaultdict[str, HeraldQuery] = defaultdict(lambda: HeraldQuery(state.shard, before_us, {}, {}))
-        for worker in sorted(self._find_late_controllers(now_us, before_us)):
-            for holder in set[str]().union(*(_list_holders(layout, worker) for layout in self.layouts)):
-                for incarnation in state.record.workers[worker].sequences:
-                    queries[holder].known_numbers[incarnation] = self._merge_numbers(worker, incarnation)
-                queries[holder].settled_numbers |= state.record.workers[worker].listed_heralds
-        self._query_count += 1
+        state, name, record = self._state, self._environment.name, self._state.record.workers[worker]
+        known_numbers = {incarnation: self._merge_numbers(worker, incarnation) for incarnation in record.sequences}
+        push_delay_ns = PUSH_INTERVAL_NS + self._compute_repeat_interval_ns() * (query_count >= _FIRST_QUERY_COUNT)
+        query = HeraldQuery(state.shard, now_us, known_numbers, record.listed_heralds, push_delay_ns)
+        payload, is_first = encode_payload(Kind.HERALD_QUERY, query), query_count <= _FIRST_QUERY_COUNT
         followers = [item for item in state.layout.list_ledger_replicas(state.shard) if item != name]
-        for holder, query in sorted(queries.items()):
+        holders = sorted(set[str]().union(*(_list_holders(layout, worker) for layout in self.layouts)))
+        for index, holder in enumerate(holders):
             if holder == name:
                 for response in self._store.answer_query(query):
                     self._propose_copies(response.copies)
                 continue
-            self._environment.send(holder, payload := encode_payload(Kind.HERALD_QUERY, query))
-            is_reachable = self._answered_counts.get(holder) == self._query_count - 1
-            if (
-                followers
-                and not is_reachable
-                and (follower := followers[-self._query_count % len(followers)]) != holder
-            ):
+            follower = followers[-(self._detour_counts[holder] + 1) % len(followers)] if followers else holder
+            has_detour = is_first or (query_count + index) % 2 == 1
+            if has_detour and follower != holder:
                 self._environment.send(follower, encode_detour(holder, payload))
-        return bool(queries)
+            if is_first or not has_detour or follower == holder:
+                self._environment.send(holder, payload)
+            self._detour_counts[holder] += has_detour
 
-    def handle_response(self, sender: str, response: HeraldResponse) -> None:
+    def handle_response(self, response: HeraldResponse) -> None:
         """Answer a push with a query, which fetches the holder's other overdue copies and ends the listed ones."""
         self._propose_copies(response.copies)
         if response.is_pushed:
@@ -106,8 +142,11 @@ class HeraldRecovery:
             known_numbers, before_us = self._merge_numbers(first.worker, incarnation), record.time_us - self._sweep_us
             query = HeraldQuery(first.shard, before_us, {incarnation: known_numbers}, {incarnation: settled})
             self._environment.send(response.holder, encode_payload(Kind.HERALD_QUERY, query))
-        elif sender == response.holder:
-            self._answered_counts[sender] = self._query_count
+        elif sum(len(copy.rows) for copy in response.copies) >= MAX_RESPONSE_BYTES and (
+            schedule := self._schedules.get(response.copies[0].worker)
+        ):
+            # The holder may have more.
+            schedule.due_us = min(schedule.due_us, self._check_due_us)
 
     def _propose_copies(self, copies: list[HeraldCopy]) -> None:
         """Propose the unknown heralds of one incarnation's copies. They overtake a backlog of reports."""
