@@ -41,3 +41,12 @@ Trials of 20 with a late pair, with five replicas of which two are paused:
 | The same | The leader and a follower | 20 | 19 | 16 |
 
 The last row is the known limit of an election on slow links: it takes four round trips before a sweep commits.
+
+## Elections on a shared, saturated network
+
+Five replicas on one loopback of 100 Mbit/s stored three outputs of 12 MB. Release 0.6.0 had no election in 40 s (one run), and this rule had 1 to 4 in each of seven runs. Of six logged takeovers:
+
+- Four came from a follower whose own appends were on time, because TCP had favored its connection. It had measured no rate, and so sent no padding. `Health` now has that rate, and the candidate uses the highest.
+- Two followed a reply to an earlier query with the same time, which ended the padded query's measurement. A padded query now has its own time.
+
+Three runs then had no election (two cores). The trials still cost bandwidth: the followers take turns, and in those runs with elections they sent about 2 MB each second.

@@ -69,6 +69,25 @@ def test_equally_slow_links_cause_no_election(size, slow_down):
     assert len(group.leaders) == 1
 
 
+@pytest.mark.parametrize("delay_ms", [30, 40])
+def test_equally_saturated_links_with_a_queueing_delay_cause_no_election(delay_ms):
+    """The reply to an earlier query then arrives after the padded one was sent."""
+    group = start_group(5)
+    group.link_delays_ns = dict.fromkeys(group.names, delay_ms * MILLISECOND)
+    limit_bandwidth(group, group.names)
+    run_load(group, 10_000)
+    assert len(group.leaders) == 1
+
+
+def test_follower_whose_own_appends_are_on_time_also_tests_its_bandwidth():
+    group = start_group(5)
+    group.link_bytes_per_second = dict.fromkeys(group.names, 70_000 * 3)
+    compute_delay = group.compute_link_delay
+    group.compute_link_delay = lambda *arguments: 0 if arguments[:2] == ("a", "b") else compute_delay(*arguments)
+    run_load(group, 10_000)
+    assert len(group.leaders) == 1
+
+
 @pytest.mark.parametrize("stall_ms", [400, 700])
 def test_connections_that_congestion_delays_unequally_cause_no_election(stall_ms):
     group = start_group(5)

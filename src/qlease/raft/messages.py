@@ -174,6 +174,8 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
     probed_nodes: dict[str, bool] = {}
     # The leaders that it has recently replaced because of slow commits.
     slow_leaders: list[str] = []
+    # The rate at which the leader's appends arrive while they are late, and otherwise 0.
+    late_bytes_per_second: int = 0
 
 
 class HealthQuery(Message, frozen=True, tag=13):

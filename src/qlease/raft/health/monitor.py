@@ -8,6 +8,7 @@ import logging
 from collections.abc import Callable
 from typing import Final
 
+from qlease.model.time_units import SECOND
 from qlease.raft.health.choice import MIN_SPEEDUP, Choice, Reason, choose_leader
 from qlease.raft.member import BULK_STALL_FACTOR, Member
 from qlease.raft.messages import Append, Health, HealthQuery, HealthReply, TransferRequest
@@ -171,7 +172,12 @@ class HealthMonitor:
             delays_ns,
             self.probed_nodes,
             [name for name, (_, end_ns) in self._slow_leaders.items() if end_ns > now_ns],
+            self._measure_late_rate(),
         )
+
+    def _measure_late_rate(self) -> int:
+        duration_ns = self._append_ns - self._late_since_ns
+        return self._late_byte_count * SECOND // duration_ns if duration_ns > 0 else 0
 
     def _evaluate_choice(self, now_ns: int) -> int:
         """Take over after having been the choice for an election timeout. Return the padding for the next queries."""
@@ -203,12 +209,13 @@ class HealthMonitor:
         return choose_leader(health, member.membership.rank_voters(), leader, preferred, member.election_timeout_ns)
 
     def _compute_padding(self) -> int:
-        """A link that is as saturated as the leader's needs `MIN_SPEEDUP` election timeouts for this many bytes."""
-        member, duration_ns = self._member, self._append_ns - self._late_since_ns
-        if duration_ns <= 0:
-            return 0
-        byte_count = self._late_byte_count * MIN_SPEEDUP * member.election_timeout_ns // duration_ns
-        return min(byte_count, member.limits.message_bytes)
+        """A link that is as saturated as the leader's needs `MIN_SPEEDUP` election timeouts for this many bytes.
+
+        The peers' rates count too, because congestion can spare this replica's appends.
+        """
+        peer_rates = (link.health.late_bytes_per_second for link in self._links.values() if link.health is not None)
+        rate = max([self._measure_late_rate(), *peer_rates])
+        return min(rate * MIN_SPEEDUP * self._member.election_timeout_ns // SECOND, self._member.limits.message_bytes)
 
     def _take_over(self, leader: str, reason: Reason, now_ns: int) -> None:
         """A transfer of leadership needs a commit, so slow commits are answered with an election."""
@@ -227,6 +234,7 @@ class HealthMonitor:
         for peer in member.voters:
             if peer != member.name:
                 link = self._links.setdefault(peer, _Link())
-                link.query_ns = min(link.query_ns, now_ns)
                 padding = bytes(0 if peer == self._leader else padding_bytes)
+                # A padded query gets a new time, so that the reply to an earlier one does not end its measurement.
+                link.query_ns = now_ns if padding else min(link.query_ns, now_ns)
                 member.send(peer, HealthQuery(member.term, link.query_ns, now_ns < self._request_end_ns, padding))
