@@ -67,7 +67,7 @@ Bytes per remote operation of `adjacent`, each column compressed by itself:
 | Corrections | 0.4 | 0 | They equal the parity of the bits |
 
 Each prediction is subtracted, not assumed, so a page keeps any value. With everything else, a replica stores 36.8 bytes for `adjacent`, 39.7 to 42.1 for `mixed` and 57.5 for `pinned` (`benchmarks/stored_bytes.py`).
-Predicting a time from the last operation on either qubit would save 2 more, but decodes row by row. Leaving out gates and qubits would save 6, but every reader of a page would need the circuit.
+Leaving out gates and qubits would save 6, but every reader of a page would need the circuit.
 
 ### Planes
 
@@ -84,8 +84,22 @@ have very different statistics. Bytes per remote operation in the result and pai
 | And a radix of 200 for the lowest byte of every column | 37.0 | 22.1 |
 
 Declared delays are multiples of 10 or 50 us, so that remainder has few values. It doubles the size of the pairs' keys, so only times use it. Ordering the second qubit by gate, and a column
-for the storage time's nanoseconds, gained 1.1 more. A replica now stores 30 bytes for `adjacent`, and 45.4 and 47.2 for two seeds of `pinned`, which **still misses 45**. Births are 7.7 of those.
+for the storage time's nanoseconds, gained 1.1 more. A replica then stored 30 bytes for `adjacent`, and 45.4 and 47.2 for two seeds of `pinned`, which still missed 45. Births are 7.7 of those.
 Predicting them from the route's first or last birth, or from the link's previous one, was worse by 0.8 to 1.5.
+
+### Steps from predecessors
+
+Births are near their entropy, but the results' times were not. I had rejected a prediction from both qubits because it decodes row by row. It need not: a flag says which predecessor a time follows, and pointer jumping sums each chain
+in about ten passes. Bytes per remote operation of 20 `pinned` programs:
+
+| Option | Before | After | Verdict |
+|---|---|---|---|
+| Finish and executed times as steps, with their flags. A remote operation's step leaves out its wait | 8.9 | 3.5 | Chosen |
+| A route's first hop and its later hops in separate tables | 13.1 | 13.8 | No. A program uses many routes |
+| Links ordered by hop, or by first link and hop | 3.0 | 5.5; 4.0 | No |
+| SQLite pages of 2 KiB, for the unused space in leaves | 5.2 | 3.0 | Not needed. It would double the writes of large rows |
+
+A replica now stores **39.2, 40.5 and 42.6 bytes** for three seeds of `pinned` with 30 programs, where one of them took 44.3, and 23.8 for `adjacent`. The price is 0.7 us per remote operation in the leader, and as much in each reader.
 
 ## Not built
 

@@ -61,3 +61,13 @@ def test_corrections_share_their_frames():
     cluster = run_programs(300, 3)
     frame_count = sum(item.message_count for name, item in cluster.get_traffic().items() if name.startswith("relay"))
     assert frame_count < sum(job.status.remote_operation_count for job in cluster.jobs)
+
+
+def test_new_run_opens_paths_only_to_new_peers():
+    cluster = SimulatedCluster(build_layout(TESTBED, 3))
+    cluster.run_until(SECOND)
+    client, destinations = cluster.simulator.get_node("worker-0")._relay, []
+    client._send_frame = lambda relays, batches, hold_ns: destinations.append(sorted(batches))
+    for workers in ([1], [1], [1, 2]):
+        client.open_paths(workers)
+    assert destinations == [[0, 1], [2]]

@@ -11,7 +11,7 @@ from qlease.protocol.blobs import PackedBlob
 
 # The row `program/ID`, which cannot hold its own size, and the indexes by which it is listed.
 PROGRAM_ROW_BYTES: Final = 1000
-# Stored bytes of a program, its results and its pairs. A remote operation of one hop takes about 31.
+# Stored bytes of a program, its results and its pairs. A remote operation of one hop takes about 24.
 _DISK_BYTES_PER_OPERATION: Final = 8
 _DISK_BYTES_PER_REMOTE_OPERATION: Final = 64
 
