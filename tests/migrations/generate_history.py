@@ -30,7 +30,11 @@ FINAL_STATES = ("completed", "failed", "cancelled")
 # Python imports this into every process of the cluster. A replica takes a snapshot when it finds a file of its name.
 SNAPSHOT_HOOK = """
 from pathlib import Path
-from qlease.raft.replication.snapshots import Snapshotter
+
+try:
+    from qlease.raft.replication.snapshots import Snapshotter
+except ModuleNotFoundError:  # Up to 0.6.0.
+    from qlease.consensus.snapshots import Snapshotter
 
 create_snapshot = Snapshotter.create_snapshot
 
