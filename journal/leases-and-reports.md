@@ -72,3 +72,17 @@ Seeds 0 to 299 pass with reports every 100 ms. Rarer reports would not fit the 6
 My first plan archived a program when it finished. The largest program that the limits allow, on a 12-hop route, would
 have held 1.7 GB of pair rows until then and stalled every replica while they were encoded. Pages of 4,096 rows bound both.
 A page is self-contained, so the leader sends it as stored and the gateway does the formatting.
+
+## Single lost messages
+
+A worker that lost 2% of its messages slowed a program of 1.69 s by more than half in 7 of 40 simulated runs. A lost frame between two workers waited for a timeout of 80 ms, which is
+longer than an idle lookahead. A lost report made the leader drop all later ones, and a second loss among the resent ones outlasted the shard's timeout.
+
+| Version | Mean time with loss at the controller; at an executor | Rollbacks |
+|---|---|---|
+| Timeouts only, 20 runs each | 2.40; 2.17 s | 69 |
+| A gap in a channel is reported at once, 12 runs each | 2.46; 2.31 s | 25 |
+| **The leader also keeps the reports behind a gap**, 20 runs each | 1.88; 1.79 s | 15 |
+
+The first change alone gained nothing: the remaining rollbacks came from reports, and those cost more. A leader does not ask for a missing report, because it also drops reports
+under overload, and the resent ones would add to that. TCP loses single messages only when a connection or a send queue fails, so this matters little on real hosts.

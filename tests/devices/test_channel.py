@@ -7,7 +7,7 @@ import pytest
 from qlease.devices.channel import Channel
 from qlease.devices.clock import NetworkClock
 from qlease.devices.latency import RoundTripEstimator
-from qlease.devices.messages import Frame, SchedulePart
+from qlease.devices.messages import Frame, RunReady, SchedulePart
 from qlease.devices.pacing import Pacing
 from qlease.devices.timeline import Timeline
 from qlease.model.settings import Settings
@@ -91,3 +91,16 @@ def test_a_delayed_frame_of_a_dead_process_does_not_displace_its_successor():
     assert survivor.reset_count == 2
     survivor.receive(old.sent[-1])
     assert (survivor.reset_count, survivor.delivered) == (2, [])
+
+
+def test_lost_frame_is_resent_as_soon_as_a_later_one_arrives():
+    sender, receiver = Endpoint(1, 0), Endpoint(2, 0)
+    for step in range(10):
+        exchange_frames(sender, receiver, step * MILLISECOND)
+    for run in range(3):
+        sender.channel.outbox.append(RunReady(run))
+        sender.channel.flush()
+    del sender.sent[-3]
+    for step in range(10, 13):
+        exchange_frames(sender, receiver, step * MILLISECOND)
+    assert [message.run for message in receiver.delivered] == [0, 1, 2]

@@ -8,6 +8,7 @@ from qlease.model.errors import UnavailableError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.node import Kind
+from qlease.protocol.report_codec import read_report_header
 from qlease.storage.memory_storage import MemoryDisk
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulation.audit import SimulatedAuditor
@@ -129,6 +130,23 @@ def test_pairs_are_final_in_time_when_heartbeats_arrive_but_reports_do_not():
     cluster.simulator.run_for(3 * SECOND)
     cluster.simulator.interceptor = None
     assert auditor.audit_after_recovery().violations == []
+
+
+def test_reports_behind_a_lost_one_need_not_arrive_again():
+    cluster, auditor, job = start_program(gate_count=600)
+    wait_for_results(cluster, job, TIMEOUT_NS)
+    sequences = []
+
+    def pass_one_copy(source, destination, payload):
+        """Lose the first copy of the first report, and every further copy of the others."""
+        if source != "worker-1" or payload[0] != Kind.REPORT:
+            return payload
+        sequences.append(sequence := read_report_header(payload).sequence)
+        return payload if sequences.count(sequence) == 1 + (sequence == sequences[0]) else None
+
+    cluster.simulator.interceptor = pass_one_copy
+    assert auditor.audit_after_recovery().violations == []
+    assert job.status.rollback_count == 0
 
 
 def test_heralds_of_a_worker_that_was_paused_when_its_program_ended_are_recorded():

@@ -111,15 +111,19 @@ class Channel:
         while unacknowledged and unacknowledged[0][0] <= frame.acknowledged_sequence:
             unacknowledged.popleft()
             self._resend_ns = now_ns + RESEND_TIMEOUT_NS
+        if frame.has_gap and unacknowledged and unacknowledged[0][0] == frame.acknowledged_sequence + 1:
+            # The timeout is longer than an idle testbed's lookahead, so waiting for it would cost a rollback.
+            self._send_frame(*unacknowledged[0])
+        is_early = frame.sequence > self._received_sequence + 1 and frame.sequence not in self._early_frames
         if frame.sequence:
             self._is_acknowledgement_due = True
             if frame.sequence == self._received_sequence + 1:
                 self._deliver_frame(frame)
                 while self._received_sequence + 1 in self._early_frames:
                     self._deliver_frame(self._early_frames.pop(self._received_sequence + 1))
-            elif frame.sequence > self._received_sequence:
+            elif is_early:
                 self._early_frames[frame.sequence] = frame
-        if is_new_peer:
+        if is_new_peer or is_early:
             self._send_frame(0, [])
 
     def _adopt_peer(self, incarnation: int) -> None:
@@ -157,6 +161,7 @@ class Channel:
                 self._host.pacing.lookahead_ns,
                 self._host.pacing.row_cost_ns,
                 self._host.pacing.poll_interval_ns,
+                bool(self._early_frames) and not sequence,
             )
         )
 

@@ -54,7 +54,7 @@ class Frame(msgspec.Struct, array_like=True, gc=False):
 
     `echo_ns` is a lower bound on the receiver's clock at `sent_ns`, which is on the sender's clock. `stall_ns`,
     `relay_round_trip_ns`, `lookahead_ns`, `row_cost_ns` and `poll_interval_ns` are the sender's.
-    It has not heard the receiver for `silence_ns`.
+    It has not heard the receiver for `silence_ns`. With `has_gap`, it holds frames beyond the one that it awaits.
     """
 
     incarnation: int
@@ -71,6 +71,7 @@ class Frame(msgspec.Struct, array_like=True, gc=False):
     lookahead_ns: int = 0
     row_cost_ns: float = 0.0
     poll_interval_ns: int = 0
+    has_gap: bool = False
 
 
 class RelayBatch(msgspec.Struct, array_like=True, gc=False):

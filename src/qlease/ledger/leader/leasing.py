@@ -48,6 +48,7 @@ MIN_PLAN_COST = 16
 PLAN_RESEND_INTERVAL_NS = 300 * MILLISECOND
 MAX_BACKLOG_BYTES = 64 << 20
 MAX_UNCHECKED_REPORT_COUNT = 128
+MAX_EARLY_REPORT_BYTES = 1 << 16
 
 
 _heartbeat_decoder = msgspec.msgpack.Decoder(Heartbeat)
@@ -70,10 +71,17 @@ class _Contact:
         self.ignored_incarnation = self.obsolete_incarnation = 0
         # Reports wait for the first heartbeat, which shows that their run numbers are not those of lost entries.
         self.unchecked_reports: list[bytes] = []
+        # By sequence, the reports behind a lost one. Otherwise a second loss among the resent ones costs a rollback.
+        self.early_reports: dict[int, bytes] = {}
         self.proposed_sequences: dict[int, int] = {}
         self.plans_sent_ns: dict[int, int] = {}
         # The highest run whose plan came with pieces.
         self.supplied_run = -1
+
+    def keep_early_report(self, header: ReportHeader, payload: bytes) -> None:
+        reports = self.early_reports
+        if len(reports) < MAX_UNCHECKED_REPORT_COUNT and sum(map(len, reports.values())) < MAX_EARLY_REPORT_BYTES:
+            reports[header.sequence] = payload
 
     def is_offset_possible(self, header: ReportHeader) -> bool:
         """Return whether the last heartbeat is of the report's process and admits its estimate of log time."""
@@ -155,12 +163,20 @@ class LeaseService:
             return
         last_sequence = contact.proposed_sequences.get(header.incarnation, record.sequences[header.incarnation])
         next_sequence = max(last_sequence, header.acknowledged_sequence) + 1
-        if header.sequence != next_sequence or self.batcher.queue.byte_count >= MAX_BACKLOG_BYTES:
+        if header.sequence < next_sequence or self.batcher.queue.byte_count >= MAX_BACKLOG_BYTES:
+            return
+        if header.sequence > next_sequence:
+            if header.incarnation == record.incarnation:
+                contact.keep_early_report(header, payload)
             return
         if not contact.is_offset_possible(header):
             payload = limit_report_times(payload, self._replica.read_log_time() // 1000)
         contact.proposed_sequences[header.incarnation] = header.sequence
         self.batcher.queue.push_report(header.worker, payload)
+        if contact.early_reports:
+            reports, contact.early_reports = contact.early_reports, {}
+            for _, early_payload in sorted(reports.items()):
+                self.handle_report(early_payload)
 
     def handle_heartbeat(self, worker: int, payload: bytes) -> None:
         heartbeat = _heartbeat_decoder.decode(memoryview(payload)[1:])
