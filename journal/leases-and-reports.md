@@ -81,7 +81,7 @@ longer than an idle lookahead. A lost report made the leader drop all later ones
 | Version | Mean time with loss at the controller; at an executor | Rollbacks |
 |---|---|---|
 | Timeouts only, 20 runs each | 2.40; 2.17 s | 69 |
-| A gap in a channel is reported at once, 12 runs each | 2.46; 2.31 s | 25 |
+| A gap in a channel is reported at once, 12 runs each | 2.46; 2.31 s | 26 |
 | **The leader also keeps the reports behind a gap**, 20 runs each | 1.88; 1.79 s | 15 |
 
 The first change alone gained nothing: the remaining rollbacks came from reports, and those cost more. A leader does not ask for a missing report, because it also drops reports

@@ -107,3 +107,29 @@ hide the reason from its user. The same run showed a permanent refusal where lat
 
 The headroom did not help the random seeds: in 2,000,000 to 2,000,299, 4 programs that were accepted after the measurement still failed, as did 23 that were accepted
 before it. Seed 2,000,269 then missed liveness. The simulated client retries a 429 unless its message names the network's latency, and the new message did not at first.
+
+## Tens of milliseconds
+
+0.6.0 worked up to about 70 ms one way between all nodes. With a controller that computes ahead, one bit's path has four round trips: the heralds' storage, the
+schedule, and two through the relays. A crossing program has six. Each version below was run in the simulator on a line of 4 or 6 processors, with gates that wait for their frames.
+
+| What limits the lookahead | All nodes | Crossing | Controller to executor | Defect |
+|---|---|---|---|---|
+| A report's wait for the times in its rows, 300 ms | 50 ms | 22 ms | 160 ms | From 55 ms, programs were accepted and never advanced |
+| Half a lease, because rows join a report only near their time | 84 ms, or 112 with one worker | 50 ms | 337 ms | At 82 ms with 25 ms of jitter, one worker's program was accepted and never advanced |
+| **Two thirds of a lease, which must cover only the first 300 ms** | 87 ms | 72 ms | 470 ms | |
+
+In the second version, a lease had to cover the lookahead, two round trips and a renewal, and admission counted only the first. No promise rests on a lease's
+expiry, because epochs fence the reports. So a lease now covers only the lookahead that a fast network can have. On a slow one, pairs can be born for up to 0.7 s
+after it. A worker that restarts after a forced recovery waits that much longer.
+
+With three quarters of a lease and no other limit, runs at 130 ms were accepted and rolled back 12 to 25 times, and one did not finish in 30 s. My reading is the first report of each run, which
+waits for the lease's commit, the grant and its own transit. Admission now allows 175 ms for each of those round trips, and `doctor` applies the same limit.
+
+| Check of the last version | Result |
+|---|---|
+| 64 runs at 71 and 86 ms, submitted at the cluster's start or at the instant at which the latency rises | 62 completed or were refused. Two crossing programs stalled: they had `lease_duration_ms` 1000, and the latency rose beyond that limit |
+| 60 fault seeds with 70 ms instead of their own latency, half of them with regions | No violation and no failed program |
+| 60 concurrent programs on 24 processors, at 1, 40, 68 and 84 ms | All completed, in 17, 20, 27 and 24 s, with 0, 0, 58 and 82 rollbacks. The last run had no regions. I did not trace the rollbacks |
+
+No check used real processes. A latency that rises after admission is a fault like an unreachable device: the program fails after `unavailable_timeout_s`, with the latency as its reason.

@@ -162,7 +162,7 @@ def test_lending_slots_deadlocks_no_route_that_has_claimed_them(protocol, seed):
 
 @pytest.mark.parametrize(
     ("latency_ms", "backbone_delay_ms", "time_scale", "is_refused"),
-    [(45, 0, 1, False), (60, 0, 1, True), (60, 0, 2, False), (1, 250, 1, False), (1, 330, 1, True), (1, 330, 2, False)],
+    [(70, 0, 1, False), (80, 0, 1, True), (80, 0, 2, False), (1, 400, 1, False), (1, 450, 1, True), (1, 450, 2, False)],
 )
 def test_crossing_program_on_a_slow_network_completes_or_is_refused(
     latency_ms, backbone_delay_ms, time_scale, is_refused

@@ -114,14 +114,14 @@ def check_named_time_scale(error, policy, delay_ms):
     assert (status.state, status.rollback_count) == ("completed", 0)
 
 
-@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 450), ("reserve-after-herald", 450)])
+@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 550), ("reserve-after-herald", 550)])
 def test_program_on_an_unusable_path_is_refused_with_a_time_scale_that_works(policy, delay_ms):
     refusal = run_at_time_scale(policy, delay_ms, 1).refusal
     assert isinstance(refusal, OverloadedError)
     check_named_time_scale(str(refusal), policy, delay_ms)
 
 
-@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 450), ("reserve-after-herald", 450)])
+@pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 550), ("reserve-after-herald", 550)])
 def test_program_on_an_unusable_path_fails_with_a_time_scale_that_works(policy, delay_ms, monkeypatch):
     """A path can become slow after the admission."""
     monkeypatch.setattr("qlease.scheduler.admission.decision.check_route_latency", lambda *_: None)
@@ -130,7 +130,7 @@ def test_program_on_an_unusable_path_fails_with_a_time_scale_that_works(policy, 
 
 def test_refusal_for_a_slow_path_covers_only_its_routes_and_ends_with_the_latency():
     cluster = create_cluster(build_line_testbed(6), 2)
-    delay_paths(cluster, ["worker-0"], ["worker-1"], 400)
+    delay_paths(cluster, ["worker-0"], ["worker-1"], 480)
     jobs = [
         cluster.submit(build_chains(ends, 4, shots=0), at_ns=time_s * SECOND)
         for ends, time_s in (((2, 4), 3), ((0, 2), 3), ((2, 4), 9))
@@ -142,7 +142,7 @@ def test_refusal_for_a_slow_path_covers_only_its_routes_and_ends_with_the_latenc
     assert [job.status.state for job in jobs[1:]] == ["completed"] * 2
 
 
-@pytest.mark.parametrize("delay_ms", [66, 160, 300, 340, 345])
+@pytest.mark.parametrize("delay_ms", [66, 160, 300, 345, 460, 470, 475])
 def test_program_just_below_the_refused_latency_finishes(delay_ms):
     testbed = build_line_testbed(4, coordinator_round_trip_ms=(5, 5), communication_qubits=2)
     cluster = create_cluster(testbed, 4, unavailable_timeout_s=5)

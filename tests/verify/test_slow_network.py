@@ -9,7 +9,7 @@ from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.scenario import SLOW_HOST_SETTINGS
-from tests.verify.harness import build_line_testbed, delay_paths, submit_mirror_program
+from tests.verify.harness import build_line_testbed, delay_paths, submit_mirror_program, use_longest_report_interval
 
 MEASURED_NS = 6 * SECOND
 
@@ -48,11 +48,11 @@ def test_latency_causes_no_rollback(hop_count, latency_us, round_trips_ms, optio
         assert job.status.consumed_pair_count > (0.95 if hop_count < 13 else 0.4) * job.status.heralded_pair_count
 
 
-def run_with_uniform_latency(latency_ms, worker_count, time_scale=1, **fields):
+def run_with_uniform_latency(latency_ms, worker_count, time_scale=1, jitter_ms=0, coordinator_count=3):
     """Return the job of a program whose gates wait for their frames, after checking the audit."""
-    testbed, settings = build_line_testbed(4, time_scale=time_scale), Settings(trace=True, **fields)
-    layout = build_layout(testbed, worker_count, coordinator_count=3, settings=settings)
-    cluster = SimulatedCluster(layout, 1, latency_ns=latency_ms * MILLISECOND)
+    testbed, settings = build_line_testbed(4, time_scale=time_scale), Settings(trace=True)
+    layout = build_layout(testbed, worker_count, coordinator_count=coordinator_count, settings=settings)
+    cluster = SimulatedCluster(layout, 1, latency_ns=latency_ms * MILLISECOND, jitter_ns=jitter_ms * MILLISECOND)
     auditor = SimulatedAuditor(cluster)
     cluster.run_until(MEASURED_NS)
     job = submit_mirror_program(cluster, (0, 3) * 3, is_clifford=False, condition_count=3)
@@ -69,10 +69,17 @@ def test_program_completes_with_the_same_latency_between_all_nodes(latency_ms, w
 
 
 @pytest.mark.parametrize(("latency_ms", "worker_count"), [(90, 4), (120, 1)])
-@pytest.mark.parametrize("remedy", [{"time_scale": 2}, {"lease_duration_ms": 3000}])
-def test_latency_beyond_the_lease_is_refused(latency_ms, worker_count, remedy):
+def test_latency_beyond_the_timeout_for_reports_is_refused(latency_ms, worker_count):
     assert "a time_scale of 2 " in str(run_with_uniform_latency(latency_ms, worker_count).refusal)
-    assert run_with_uniform_latency(latency_ms, worker_count, **remedy).status.state == "completed"
+    assert run_with_uniform_latency(latency_ms, worker_count, time_scale=2).status.state == "completed"
+
+
+@pytest.mark.parametrize("worker_count", [1, 4])
+@pytest.mark.parametrize(("latency_ms", "jitter_ms"), [(70, 8), (70, 20), (82, 8), (82, 25), (87, 0), (105, 10)])
+def test_program_near_the_limit_completes_or_is_refused(latency_ms, jitter_ms, worker_count, monkeypatch):
+    use_longest_report_interval(monkeypatch)
+    job = run_with_uniform_latency(latency_ms, worker_count, jitter_ms=jitter_ms, coordinator_count=5)
+    assert (job.refusal and latency_ms + jitter_ms > 80) or job.status.state == "completed"
 
 
 @pytest.mark.parametrize(("delay_ms", "lease_duration_ms"), [(150, 1500), (230, 10_000)])

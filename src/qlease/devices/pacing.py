@@ -5,7 +5,12 @@ None of these durations is physical, so `time_scale` does not stretch them. See 
 
 from typing import Final
 
-from qlease.ledger.finality import compute_max_lookahead_ns, compute_max_report_wait_ns, compute_min_lookahead_ns
+from qlease.ledger.finality import (
+    compute_max_lookahead_ns,
+    compute_max_report_wait_ns,
+    compute_min_lookahead_ns,
+    compute_timeouts,
+)
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
@@ -52,15 +57,16 @@ class Pacing:
         min_trip_ns = 2 * min(processor.one_way_delay_ns for processor in testbed.processors)
         self._hidden_hold_ns = min(_HOLD_COUNT * self.min_tick_ns, min_trip_ns)
         self._min_lookahead_ns = compute_min_lookahead_ns(testbed, settings)
-        max_lookahead_ns = compute_max_lookahead_ns(testbed, settings)
-        self._max_wait_ns = min(compute_max_report_wait_ns(testbed, settings), max_lookahead_ns)
-        self.max_lead_ns = max_lookahead_ns - MIN_BUFFER_NS
+        # The longest lookahead on a fast network. A lease covers it, its own transit and its renewal.
+        lease_ns = compute_timeouts(testbed, settings).lease_ns
+        self.max_wait_ns = min(compute_max_report_wait_ns(testbed, settings), lease_ns // 2)
+        self.max_lead_ns = compute_max_lookahead_ns(testbed, settings) - MIN_BUFFER_NS
         self.stall_ns = self._earlier_stall_ns = 0
         self._load = self.row_cost_ns = 0.0
         self.update_durations(0, 0, 1)
 
     def record_stall(self, duration_ns: int) -> None:
-        self.stall_ns = max(self.stall_ns, min(duration_ns, self._max_wait_ns))
+        self.stall_ns = max(self.stall_ns, min(duration_ns, self.max_wait_ns))
 
     def record_wait(self, duration_ns: int) -> None:
         """Take the delay of a timer or a message, which is a stall as far as it exceeds the poll interval."""
@@ -78,10 +84,10 @@ class Pacing:
             path_ns + _HOLD_COUNT * self.min_tick_ns - self._hidden_hold_ns + min(self.stall_ns, MAX_LEAD_STALL_NS)
         )
         self.lead_ns = min(lead_ns, self.max_lead_ns)
-        self.report_wait_ns = max(self._max_wait_ns - max(path_ns, REPORT_STALL_MARGIN_NS), 0)
+        self.report_wait_ns = max(self.max_wait_ns - max(path_ns, REPORT_STALL_MARGIN_NS), 0)
         loaded_ns = round(min(self._load, 1) * (LOADED_LOOKAHEAD_NS + self._earlier_stall_ns))
         needed_ns = max(self._min_lookahead_ns, loaded_ns, 2 * (self.lead_ns + self._hidden_hold_ns) + self.stall_ns)
-        self.lookahead_ns = min(needed_ns, max(self._max_wait_ns, self.lead_ns + MIN_BUFFER_NS))
+        self.lookahead_ns = min(needed_ns, max(self.max_wait_ns, self.lead_ns + MIN_BUFFER_NS))
         loaded_ns = min(loaded_ns, self.lookahead_ns)
         self.pause_lead_ns = max(self.lead_ns, loaded_ns // 2, loaded_ns - 2 * MAX_LOADED_TICK_NS)
         self.tick_ns = max(

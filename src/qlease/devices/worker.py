@@ -263,7 +263,9 @@ class Worker:
         session = self._host.sessions.get(shard)
         if session is not None and grant.obsolete_incarnation == self._incarnation:
             # The shard will assign the numbers of the lost runs again, so no worker may still send bits of those.
-            if timeline.now_ns > session.expires_ns + self._host.testbed.lifetime_ns + LEASE_SPREAD_NS:
+            # On a slow network, the last births follow the lease's expiry by less than the longest lead.
+            delay_ns = self._host.pacing.max_lead_ns + self._host.testbed.lifetime_ns + LEASE_SPREAD_NS
+            if timeline.now_ns > session.expires_ns + delay_ns:
                 logger.warning("%s starts again, because %s has lost entries", self._environment.name, sender)
                 self._start_incarnation()
             return

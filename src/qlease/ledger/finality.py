@@ -99,8 +99,8 @@ def compute_timeouts(testbed: Testbed, settings: Settings) -> ShardTimeouts:
 
 
 def compute_max_lookahead_ns(testbed: Testbed, settings: Settings) -> int:
-    """Return the lookahead on the slowest usable network. A lease covers it, its own transit and its renewal."""
-    return compute_timeouts(testbed, settings).lease_ns // 2
+    """Return the lookahead on the slowest usable network. It is shorter than a lease."""
+    return 2 * compute_timeouts(testbed, settings).lease_ns // 3
 
 
 def compute_max_report_wait_ns(testbed: Testbed, settings: Settings) -> int:
@@ -108,3 +108,11 @@ def compute_max_report_wait_ns(testbed: Testbed, settings: Settings) -> int:
     round_trip_ns = 2 * max(processor.one_way_delay_ns for processor in testbed.processors)
     lag_ns = testbed.scale_host_duration(MAX_REPORT_INTERVAL_NS + MAX_HOLD_NS + MIN_REPORT_MARGIN_NS) + round_trip_ns
     return max(compute_timeouts(testbed, settings).sweep_ns - lag_ns, compute_min_lookahead_ns(testbed, settings))
+
+
+def compute_max_round_trip_ns(testbed: Testbed, settings: Settings) -> int:
+    """Return the longest real round trip to a shard, and within it, with which a run's first report is in time.
+
+    That report is late by two of them: one commits the lease, and one carries the grant and the report.
+    """
+    return (compute_max_report_wait_ns(testbed, settings) + testbed.scale_host_duration(MIN_REPORT_MARGIN_NS)) // 2

@@ -8,6 +8,7 @@ import msgspec
 
 from qlease.cluster.diagnostics.probe import HostMeasurement
 from qlease.devices.pacing import Pacing
+from qlease.ledger.finality import compute_max_round_trip_ns
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.layout import Layout, get_role, get_worker_name
@@ -50,8 +51,12 @@ def derive_worker_timings(layout: Layout, measurements: Mapping[str, HostMeasure
             round_trip = choose_relay(round_trips, key=lambda latency: latency.p99_ms)
             pacing, round_trip_ns = Pacing(testbed, settings), round(round_trip.p50_ms * MILLISECOND)
             pacing.update_durations(path_ns := compute_path_ns(round_trip_ns, round_trip_ns), 0, 1)
-            # Admission refuses programs unless the longest lead also covers the rest of the path.
-            budget_ns = min(testbed.lifetime_ns + pacing.lead_ns, pacing.max_lead_ns - (path_ns - 2 * round_trip_ns))
+            # Admission also limits the whole path, and the round trip, of which the latency has two.
+            budget_ns = min(
+                testbed.lifetime_ns + pacing.lead_ns,
+                pacing.max_lead_ns - (path_ns - 2 * round_trip_ns),
+                2 * compute_max_round_trip_ns(testbed, settings),
+            )
             latency_ms = round_trip.p50_ms + round_trip.p99_ms + 2 * measurement.timer_error.p99_ms
             timings[name] = WorkerTiming(latency_ms, max(budget_ns, 0) / MILLISECOND)
     return timings

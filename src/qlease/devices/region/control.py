@@ -176,8 +176,9 @@ class Controller(Generic[SchedulerT]):
         return min(self._events.real_ns + self._pacing.lookahead_ns, self._get_limit_ns())
 
     def _is_leased(self, expires_ns: int) -> bool:
-        """Return whether a lease covers every birth up to the horizon."""
-        return self._get_horizon_ns() - self._events.offset_ns < expires_ns
+        """Return whether a lease covers the births up to the horizon, without the part that a slow network adds."""
+        horizon_ns = min(self._get_horizon_ns(), self._events.real_ns + self._pacing.max_wait_ns)
+        return horizon_ns - self._events.offset_ns < expires_ns
 
     def _compute_lead_ns(self, run: Run) -> int:
         """A rollback may show a path that is slower than measured."""

@@ -5,7 +5,7 @@ from functools import lru_cache
 import numpy as np
 from msgspec.structs import replace
 
-from qlease.ledger.finality import compute_max_lookahead_ns, compute_max_report_wait_ns
+from qlease.ledger.finality import compute_max_lookahead_ns, compute_max_round_trip_ns
 from qlease.model.program import Placement
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed
@@ -39,8 +39,8 @@ def describe_route_latency(model: RouteModel, placement: Placement) -> str | Non
 
 def _is_latency_covered(testbed: Testbed, settings: Settings, lead_ns: int, relay_ns: int) -> bool:
     """A worker's round trip to its relays, `relay_ns`, stands for the one to its shard, which delays its reports."""
-    max_lookahead_ns, max_wait_ns = _compute_limits_ns(testbed, settings)
-    return lead_ns + MIN_BUFFER_NS <= max_lookahead_ns and relay_ns <= max_wait_ns
+    max_lookahead_ns, max_round_trip_ns = _compute_limits_ns(testbed, settings)
+    return lead_ns + MIN_BUFFER_NS <= max_lookahead_ns and relay_ns <= max_round_trip_ns
 
 
 def _compute_lead_ns(model: RouteModel, processors: list[int]) -> int:
@@ -54,4 +54,4 @@ def _compute_lead_ns(model: RouteModel, processors: list[int]) -> int:
 
 @lru_cache(16)
 def _compute_limits_ns(testbed: Testbed, settings: Settings) -> tuple[int, int]:
-    return compute_max_lookahead_ns(testbed, settings), compute_max_report_wait_ns(testbed, settings)
+    return compute_max_lookahead_ns(testbed, settings), compute_max_round_trip_ns(testbed, settings)
