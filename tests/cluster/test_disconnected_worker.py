@@ -149,7 +149,12 @@ def drop_messages(cluster, names, loss_probability):
 def test_program_finishes_although_its_worker_loses_messages(worker, loss_probability, spare_count):
     cluster, auditor, job = start_program(spare_count=spare_count, gate_count=600)
     drop_messages(cluster, [worker], loss_probability)
+    deadline_ns = cluster.time_ns + 20 * SECOND
     assert cluster.run_until_done(20 * SECOND)
+    # An idle worker sends too few pings to measure a loss, and the program may finish before the move.
+    while not get_owners(cluster):
+        submit_mirror_program(cluster, gate_count=600)
+        assert cluster.run_until_done(deadline_ns - cluster.time_ns)
     assert list_owners(cluster, worker) not in ([], [worker])
     cluster.simulator.interceptor = None
     assert auditor.audit_after_recovery().list_unexplained_violations() == []
