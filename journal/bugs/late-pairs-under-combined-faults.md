@@ -54,3 +54,6 @@ The election after a slow disk was no matter of timers. The disk granted the pre
 
 Of 1,462 later seeds, only 100950048 failed, and only by its timestamps. Every replica restarted for 7 ms, between two samples of the simulator's outage monitor, and log time stepped 1.65 s forward to their wall clocks.
 The pairs were final about 0.1 s after their heralds. The monitor is not changed. Seed 1002000321 has an election while half of all messages take up to 400 ms, and pairs of 1.19 s.
+
+A controller sent the cancellation of a batch only once. A relay that missed it kept the copies, and the leader could get them from that single holder too late. The cancellation is now
+repeated for 0.5 s. With 30% loss, half of all messages delayed by up to 400 ms, and a bare majority, 2 of 100 scripted runs still had pairs of 1.05 and 1.09 s. I did not trace those.

@@ -256,6 +256,27 @@ def test_copy_that_arrives_after_its_cancellation_is_not_listed():
     assert_first_epoch_is_listed(cluster, job)
 
 
+def test_cancellation_that_is_lost_once_still_reaches_the_only_holder():
+    cluster, auditor, _ = start_program()
+    simulator, holder = cluster.simulator, list_candidates(cluster.layout, 0)[0]
+    copier, store = simulator.get_node(WORKER)._controller.copier, simulator.get_node(holder)._heralds
+
+    def deliver_copies_to_holder(source, destination, payload):
+        if payload[0] == Kind.HERALD_COPIES:
+            return payload if destination == holder and decode_batch(payload).copies else None
+        return None if payload[0] in (Kind.HERALD_QUERY, Kind.HERALD_RESPONSE, Kind.HERALD_DETOUR) else payload
+
+    simulator.interceptor = deliver_copies_to_holder
+    simulator.run_for(100 * MILLISECOND)
+    assert copier._batches and simulator.wait_until(lambda: not copier._batches, SECOND)
+    assert store._copies
+    simulator.interceptor = lambda _, __, payload: payload if payload[0] == Kind.HERALD_COPIES else None
+    simulator.run_for(50 * MILLISECOND)
+    assert not store._copies
+    simulator.interceptor = None
+    assert auditor.audit_after_recovery().violations == []
+
+
 def test_lost_copies_and_receipts_cause_no_rollback():
     cluster, auditor, job = start_program()
     random, kinds = Random(0), (Kind.HERALD_COPIES, Kind.HERALD_RECEIPT)

@@ -28,6 +28,8 @@ from qlease.protocol.relay_choice import list_candidates
 _RECEIPT_MARGIN_NS: Final = 3 * MILLISECOND
 # The relays learn of settled numbers from the next batch, or else after this long.
 _SETTLEMENT_DELAY_NS: Final = 100 * MILLISECOND
+# No relay acknowledges a cancellation, so each timer repeats it for this long.
+_REPETITION_NS: Final = 500 * MILLISECOND
 
 _logger = logging.getLogger(__name__)
 
@@ -64,6 +66,8 @@ class HeraldCopier:
         # By shard, the numbers that are listed or cancelled, and the shards whose set the relays have not been sent.
         self._settled_numbers: defaultdict[int, list[int]] = defaultdict(list)
         self._changed_shards: set[int] = set()
+        # By shard, until when its set is repeated, because a relay that misses a cancellation has pairs listed late.
+        self._repeat_until_ns: dict[int, int] = {}
         self.latency = RoundTripEstimator()
         self._min_latency = MinimumRoundTrip()
         self.store = HeraldStore(host.environment, self._list_receivers, lambda: host.events.real_ns)
@@ -117,7 +121,10 @@ class HeraldCopier:
 
     def run_timers(self) -> None:
         self.store.advance()
-        if self._changed_shards and self._timeline.now_ns - self._sent_ns >= _SETTLEMENT_DELAY_NS:
+        now_ns = self._timeline.now_ns
+        self._repeat_until_ns = {shard: end_ns for shard, end_ns in self._repeat_until_ns.items() if end_ns > now_ns}
+        self._changed_shards.update(self._repeat_until_ns)
+        if self._repeat_until_ns or (self._changed_shards and now_ns - self._sent_ns >= _SETTLEMENT_DELAY_NS):
             self._send_to_relays(HeraldBatch(self._incarnation, self._take_settled_numbers()), self._relays)
 
     def _compute_receipt_timeout_ns(self, round_trip_ns: int) -> int:
@@ -160,6 +167,7 @@ class HeraldCopier:
         for run in list(self._host.runs.values()):
             self._host.fault_run(run)
         for shard in sorted(shards):
+            self._repeat_until_ns[shard] = self._timeline.now_ns + _REPETITION_NS
             self._sessions[shard].cancel_heralds()
 
     def _settle_numbers(self, shard: int, start: int, stop: int) -> None:
