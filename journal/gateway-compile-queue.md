@@ -67,3 +67,27 @@ rest from 300 Zipf users, these were the waits of all but the five heaviest of t
 
 In the last run a light submission spent about 0.15 s between the gateway's admission check and its commit. The rest was not traced. The load generator itself sent up to 0.6 s late,
 which counts as submit latency.
+
+## A burst on four cores
+`qlease experiment overload` slowed light users 6 to 9 times there. These are single runs of its burst with the peak fixed at 22,000/s, on 4 cores of a machine with a load average of
+50 to 85, with 5 coordinators, 1 shard, fsync on and `time_scale` 1. Before the burst a program took 0.8 s.
+
+| Variant | Running | Light users: submit, s; slowdown | Goodput |
+|---|---|---|---|
+| Before | 60 to 230 | 1.69; 8.99 | 17,864 |
+| Running limit fixed at 24 | 24 | 1.28; 3.00 | 17,684 |
+| Also niceness 10 for compilers | 24 | 2.36; 3.93 | 24,872 |
+| Limit 24, one compiler per gateway and no background | 24 | 1.29; 2.66 | 23,235 |
+| Limit 24, two and no background | 24 | 0.78; 2.09 | 23,785 |
+| Two compilers, and a limit that falls when the shard defers runs | 50 to 75 | 1.11; 4.09 | 21,224 |
+| Limit 24, slices of CPU time, and a lower priority for users with a backlog | 24 | 1.11; 2.49 | 20,871 |
+| **Slices of CPU time, one slot for bulk users, and a limit that saturated cores hold** | 24 to 29 | 0.66; 2.04 | 22,361 |
+
+There were two causes, and I had expected only the first.
+
+- A compilation of 17 ms took 300, so it outlasted its slice, and each gateway grew from three processes toward seven.
+- The shard's congestion window kept commits just below the delay at which the running limit falls. So the limit rose to 230 without any gain in goodput.
+
+A lower priority for the flood gained nothing, because the other half of the burst comes from users without a backlog.
+The held limit has a price: once arrivals have stopped, a backlog drains at about 27,000/s, where 225 running programs gave 30,000 to 40,000. So it applies only up to six cores.
+With [fewer log entries](idle-wait.md#cpu-time), the whole experiment then gave a slowdown of 1.62, and 96% of a peak of 25,032/s.

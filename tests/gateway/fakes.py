@@ -1,6 +1,7 @@
 """In-memory stand-ins for the catalog, the ledger shards and the compiler pool."""
 
 import asyncio
+import math
 import re
 import time
 from typing import NamedTuple
@@ -61,6 +62,9 @@ class FakePool:
 
     def reserve_processes(self, process_count):
         pass
+
+    def count_long_jobs(self, min_cpu_s):
+        return math.inf
 
     async def run(self, payload, timeout_s):
         if payload.startswith(FORECAST_PREFIX):

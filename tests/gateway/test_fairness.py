@@ -4,7 +4,7 @@ import pytest
 
 from qlease.gateway.middleware.quotas import Quota, RateLimiter
 from qlease.gateway.options import GatewayLimits
-from qlease.gateway.submission.compile_queue import CompileQueue
+from qlease.gateway.submission.compile_queue import SMALL_BODY_BYTES, CompileQueue
 from qlease.model.errors import OverloadedError
 from qlease.protocol.catalog_api import User
 from qlease.runtime.processes.pool import ChildExitedError
@@ -131,3 +131,28 @@ def test_long_predicted_wait_refuses_only_the_user_with_the_backlog():
     assert (served, other) == (["alice"] * 3, "bob")
     assert isinstance(refusal, OverloadedError)
     assert refusal.retry_after_s == 4
+
+
+def test_starved_compilers_give_bulk_users_one_slot_and_start_no_further_process():
+    async def compile_large_body(user):
+        async with hold_slot(queue, user, SMALL_BODY_BYTES + 1):
+            return user
+
+    async def run_scenario():
+        for user in ("alice", "bob"):
+            await compile_large_body(user)
+        async with hold_slot(queue, "alice", SMALL_BODY_BYTES + 1):
+            await has_checked.wait()
+            second = asyncio.create_task(compile_large_body("bob"))
+            assert await asyncio.create_task(compile_large_body("carol")) == "carol"
+            assert (second.done(), max(process_counts)) == (False, 3)
+            # A compilation that gets no CPU time at all still leaves its slot in the end.
+            assert await second == "bob"
+
+    def count_long_jobs(min_cpu_s):
+        has_checked.set()
+        return 0
+
+    has_checked, process_counts = asyncio.Event(), []
+    queue = CompileQueue(3, GatewayLimits(compile_slice_s=0.01), process_counts.append, lambda: 0.0, count_long_jobs)
+    asyncio.run(run_scenario())

@@ -172,3 +172,15 @@ def test_jobs_fail_while_no_child_can_start_and_run_afterwards(monkeypatch):
             assert await pool.run(b"a", 60) == b"a"
 
     run_with_pool(exercise_pool)
+
+
+def test_only_the_cpu_time_of_a_running_job_makes_it_long():
+    async def exercise_pool(pool):
+        job = asyncio.create_task(pool.run(b"compute", 60))
+        while not pool.count_long_jobs(0.01):
+            assert not job.done()
+            await asyncio.sleep(0.001)
+        await job
+        assert pool.count_long_jobs(0.01) == 0
+
+    run_with_pool(exercise_pool)

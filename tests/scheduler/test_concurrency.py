@@ -89,3 +89,13 @@ def test_lag_lowers_the_limit_only_while_the_workers_are_busy(busy_fraction):
 
 def test_limit_that_starts_at_one_rises_on_idle_hosts():
     assert run_overloaded_hosts(build_controller(1), build_sample)[-1] == 400
+
+
+@pytest.mark.parametrize(("commit_ms", "is_held"), [(50, True), (5, False)])
+def test_saturated_cores_hold_the_initial_limit_only_while_they_delay_commits(commit_ms, is_held):
+    controller = build_controller(24)
+    controller.accept_running_count(60)
+    counts = run_overloaded_hosts(
+        controller, lambda count: build_sample(count, commit_ms=commit_ms)._replace(are_cores_saturated=True)
+    )
+    assert counts[-1] == 24 if is_held else counts[-1] > 200

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
@@ -137,6 +137,7 @@ class GatewayGroup:
 
 @asynccontextmanager
 async def open_gateways(endpoint: Endpoint) -> AsyncIterator[GatewayGroup]:
+    asyncio.get_running_loop().set_exception_handler(_log_loop_error)
     # Probes have their own connections, so that they never wait for a handshake behind a burst of submissions.
     async with _open_session(endpoint) as session, _open_session(endpoint) as probe_session:
         gateways = GatewayGroup(session, endpoint.urls)
@@ -145,6 +146,13 @@ async def open_gateways(endpoint: Endpoint) -> AsyncIterator[GatewayGroup]:
             yield gateways
         finally:
             await cancel_tasks(probes)
+
+
+def _log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """uvloop reports an error if an abandoned TLS connection still has data to read. Its request has been retried."""
+    transport = context.get("transport")
+    if not (context["message"] == "Fatal error on SSL protocol" and transport is not None and transport.is_closing()):
+        loop.default_exception_handler(context)
 
 
 def _open_session(endpoint: Endpoint) -> aiohttp.ClientSession:

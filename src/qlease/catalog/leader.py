@@ -2,6 +2,7 @@
 
 import logging
 import statistics
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -49,7 +50,7 @@ _SHARD_OUTAGE_TICK_COUNT = 12
 # A log entry costs more than its commands, and programs take longer on a loaded testbed. So each unfinished program
 # lengthens the time between entries.
 _MIN_BATCH_NS = MILLISECOND
-_BATCH_NS_PER_PROGRAM = 100 * MICROSECOND
+_BATCH_NS_PER_PROGRAM = 200 * MICROSECOND
 _MAX_BATCH_NS = 80 * MILLISECOND
 _MAX_DEFERRAL_NS = SECOND
 _STATUS_TRANSIT_NS = 20 * MILLISECOND
@@ -107,6 +108,7 @@ class CatalogLeader:
         initial_running_limit: int | None,
         hints: LeaderHints,
         refusal_log: RefusalLog,
+        measure_saturation: Callable[[], bool],
     ) -> None:
         self._earlier_uptime_ns = hints.uptime_ns
         self.avoided_node_ticks = hints.avoided_node_ticks
@@ -119,6 +121,7 @@ class CatalogLeader:
         self.workers = WorkerMonitor(environment, layout, model.testbed, self.client, hints.down_workers)
         self.devices = DeviceState()
         self.batch_interval_ns = _MIN_BATCH_NS
+        self._measure_saturation = measure_saturation
         self.scheduler: Scheduler | None = None
         self.directory: RegionDirectory | None = None
         self._round_trip_monitor = RoundTripMonitor(layout, self.client, model.round_trips)
@@ -354,6 +357,7 @@ class CatalogLeader:
             running_count,
             self.sum_rate("rollbacks"),
             [status.busy_fraction for status in workers],
+            self._measure_saturation(),
         )
         self._controller.update_limit(sample)
         if self._controller.should_shed:

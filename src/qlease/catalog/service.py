@@ -109,6 +109,7 @@ class CatalogService(ReplicatedService):
     """`admin_token_hash` becomes the token of the user `admin` when a new cluster elects its first leader.
 
     `initial_running_limit` is the number of running programs that the hosts are known to sustain. None is any number.
+    `measure_saturation` returns `LoadSample.are_cores_saturated`.
     """
 
     def __init__(
@@ -119,12 +120,14 @@ class CatalogService(ReplicatedService):
         admin_token_hash: bytes,
         initial_running_limit: int | None = None,
         has_real_hosts: bool = False,
+        measure_saturation: Callable[[], bool] = lambda: False,
     ) -> None:
         self.state = CatalogState()
         self._layout_guard = LayoutGuard(layout)
         self._admin_token_hash = admin_token_hash
         self._initial_running_limit = initial_running_limit
         self._has_real_hosts = has_real_hosts
+        self._measure_saturation = measure_saturation
         self._load_layout(layout)
         self._leader: CatalogLeader | None = None
         self._upgrade: UpgradeCoordinator | None = None
@@ -199,6 +202,7 @@ class CatalogService(ReplicatedService):
                 self._initial_running_limit,
                 self._hints if self.environment.read_clock() < self._hints_expiry_ns else LeaderHints(),
                 self._refusal_log,
+                self._measure_saturation,
             )
 
     def get_probe_requests(self) -> dict[str, object]:

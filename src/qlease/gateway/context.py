@@ -35,9 +35,9 @@ from qlease.gateway.options import GatewayOptions
 from qlease.gateway.overview import OverviewBuilder
 from qlease.gateway.program_index import EncodedListing, ProgramIndex
 from qlease.gateway.submission.batches import BatchSubmitter
-from qlease.gateway.submission.compile_queue import CompileQueue
+from qlease.gateway.submission.compile_queue import SMALL_BODY_BYTES, CompileQueue
 from qlease.gateway.submission.estimates import Estimator
-from qlease.gateway.submission.programs import SMALL_BODY_BYTES, SubmissionRequest, Submitter
+from qlease.gateway.submission.programs import SubmissionRequest, Submitter
 from qlease.gateway.submission.refusals import ConnectionHistory, convert_refusal, offer_retry_key
 from qlease.model.errors import (
     InvalidInputError,
@@ -85,7 +85,9 @@ class Gateway:
         self.streams = Quota("open streams and long polls", limits.max_open_streams_per_user, limits.max_open_streams)
         self.buffers = Quota("buffered bytes", limits.max_buffered_bytes_per_user, limits.max_buffered_bytes)
         self.stalls = StallMonitor()
-        queue = CompileQueue(options.compiler_process_count, limits, self._reserve_compilers)
+        queue = CompileQueue(
+            options.compiler_process_count, limits, self._reserve_compilers, count_long_jobs=pool.count_long_jobs
+        )
         self.metrics = GatewayMetrics([self.streams, self.buffers, queue.pending])
         self.submitter = Submitter(self.backend, self.authenticator, self.health, queue, self._run_compiler)
         self.estimator = Estimator(self.backend, queue, self.submitter.compile_body, self._run_compiler)

@@ -31,9 +31,9 @@ MIN_ENTRY_INTERVAL_NS: Final = 2 * MILLISECOND
 # A small program has three commands and few live runs. So each program of the last window, beyond those of one
 # optimizer's loop, lengthens the time between entries up to a limit; see journal/idle-wait.md.
 RATE_WINDOW_NS: Final = 500 * MILLISECOND
-IDLE_PROGRAM_COUNT: Final = 20
-ENTRY_INTERVAL_PER_PROGRAM_NS: Final = MILLISECOND // 2
-MAX_RATE_INTERVAL_NS: Final = 16 * MILLISECOND
+IDLE_PROGRAM_COUNT: Final = 16
+ENTRY_INTERVAL_PER_PROGRAM_NS: Final = 2 * MILLISECOND
+MAX_RATE_INTERVAL_NS: Final = 24 * MILLISECOND
 REPORTS_PER_RENEWAL: Final = 3
 MIN_RENEWAL_INTERVAL_NS: Final = 100 * MILLISECOND
 # The live runs of a shard share this many times `lease_window`, and each gets from 1 to `MAX_WINDOW_FACTOR` of them.

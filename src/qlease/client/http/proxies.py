@@ -19,6 +19,7 @@ from urllib.parse import urlsplit
 import httpx
 from socksio import SOCKSError
 
+from qlease.client.http.pool import TransportPool
 from qlease.client.http.protocol import is_loopback
 from qlease.model.errors import InvalidInputError
 
@@ -91,17 +92,17 @@ class ProxyTransport(httpx.BaseTransport):
     """
 
     def __init__(self, ssl_context: ssl.SSLContext) -> None:
-        self._create_pool = functools.partial(
-            httpx.HTTPTransport, verify=ssl_context, limits=httpx.Limits(max_connections=None)
-        )
-        self._pools: dict[str, tuple[httpx.Proxy | None, httpx.HTTPTransport]] = {}
+        self._create_transport = functools.partial(httpx.HTTPTransport, verify=ssl_context)
+        self._pools: dict[str, tuple[httpx.Proxy | None, TransportPool]] = {}
         _transports.add(self)
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
         origin = f"{request.url.scheme}://{request.url.netloc.decode()}"
         if origin not in self._pools:
             proxy = find_proxy(origin)
-            self._pools.setdefault(origin, (proxy, self._create_pool(proxy=proxy)))
+            self._pools.setdefault(
+                origin, (proxy, TransportPool(functools.partial(self._create_transport, proxy=proxy)))
+            )
         proxy, pool = self._pools[origin]
         if proxy is None:
             return pool.handle_request(request)

@@ -30,11 +30,16 @@ from qlease.storage.records.table import RecordTable
 
 # The catalog's snapshots are small, and its many small entries take three times their size in memory.
 CATALOG_SNAPSHOT_INTERVAL_BYTES: Final = 1 << 20
+# With regional schedulers, the log can grow by that much in a second.
+REGIONAL_SNAPSHOT_INTERVAL_BYTES: Final = 8 << 20
 # Until it has measured its capacity, a local cluster runs this many programs for each core but one; see
 # journal/load-shedding.md.
 PROGRAMS_PER_CORE: Final = 8
 # The same if workers outnumber the cores.
 PROGRAMS_PER_CROWDED_CORE: Final = 0.5
+# On this many cores or fewer, the running limit does not rise while they are saturated. On more, the larger batches of
+# more programs are needed for the peak goodput.
+MAX_SATURATION_CORE_COUNT: Final = 6
 
 
 def build_protocol_node(
@@ -103,11 +108,14 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
 
     layout, is_ledger = config.layout, get_role(runner.name) == "ledger"
     IdentityChecker(directory, config).claim_replica(runner.name)
+    interval_bytes = (
+        REGIONAL_SNAPSHOT_INTERVAL_BYTES if layout.has_regional_schedulers else CATALOG_SNAPSHOT_INTERVAL_BYTES
+    )
     storage = DiskStorage(
         directory.get_node_directory(runner.name),
         runner.call_soon_threadsafe,
         voter_record=open_voter_record(directory, config, runner.name),
-        limits=Limits() if is_ledger else Limits(snapshot_interval_bytes=CATALOG_SNAPSHOT_INTERVAL_BYTES),
+        limits=Limits() if is_ledger else Limits(snapshot_interval_bytes=interval_bytes),
         rebuild_state=partial(_rebuild_shard_state, layout, directory, runner.name) if is_ledger else None,
     )
     if is_ledger:
@@ -132,9 +140,12 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
 
     from qlease.catalog.controllers.failover import CatalogNode
     from qlease.catalog.service import CatalogService
+    from qlease.cluster.node.saturation import SaturationMeter
 
-    arguments = (layout, storage, config.admin_token_hash, estimate_running_limit(config))
-    node = CatalogNode(runner, layout, lambda environment: CatalogService(environment, *arguments, has_real_hosts=True))
+    arguments = (layout, storage, config.admin_token_hash, estimate_running_limit(config), True)
+    has_few_cores = config.is_local and count_usable_cores() <= MAX_SATURATION_CORE_COUNT
+    measure_saturation = SaturationMeter().measure_saturation if has_few_cores else lambda: False
+    node = CatalogNode(runner, layout, lambda environment: CatalogService(environment, *arguments, measure_saturation))
     node.node.set_coalescing = partial(_set_coalescing, runner)
     return node
 

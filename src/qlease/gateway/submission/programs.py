@@ -20,7 +20,7 @@ from qlease.gateway.backend import Backend, mark_exception_retrieved
 from qlease.gateway.middleware.authentication import Authenticator, Identity
 from qlease.gateway.monitoring.health import HealthMonitor
 from qlease.gateway.options import MIB
-from qlease.gateway.submission.compile_queue import CompileQueue
+from qlease.gateway.submission.compile_queue import SMALL_BODY_BYTES, CompileQueue
 from qlease.gateway.submission.digests import MAX_INLINE_BYTES, BodyDigests, Digester
 from qlease.gateway.submission.refusals import ConnectionHistory, convert_refusal, offer_retry_key
 from qlease.gateway.submission.storage_quotas import StorageQuotas
@@ -68,7 +68,6 @@ PRECHECK_DURATION_S = 5.0
 RECHECK_AFTER_S = 0.5
 # A smaller body compiles faster than a shard answers a lookup, so no compiler is kept idle for that lookup.
 LARGE_BODY_BYTES = MIB // 2
-SMALL_BODY_BYTES = 8192
 MAX_KEY_ATTEMPT_COUNT = 32
 # An older request could outlive the shard's record of a refusal.
 MAX_REQUEST_AGE_S = 0.9 * REFUSAL_LIFETIME_S

@@ -6,6 +6,7 @@ import os
 import signal
 import struct
 import sys
+import time
 from pathlib import Path
 from typing import Final
 
@@ -80,6 +81,15 @@ def set_session_niceness(niceness: int) -> bool:
             _AUTOGROUP_FILE.write_bytes(b"%d" % niceness)
             return True
     return False
+
+
+def read_cpu_time_s(pid: int) -> float:
+    """Return the CPU time of all threads of the process, or 0 if it is gone."""
+    try:
+        # The ID that clock_getcpuclockid(3) returns.
+        return time.clock_gettime(~pid << 3 | 2)
+    except OSError:
+        return 0.0
 
 
 def read_process_state(pid: int) -> str:

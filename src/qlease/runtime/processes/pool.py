@@ -15,7 +15,7 @@ import msgspec
 
 from qlease.model.errors import ErrorDetail, LimitExceededError, QleaseError, UnavailableError, build_error
 from qlease.runtime.chunks import CHUNK_BYTES, read_exactly, write_message
-from qlease.runtime.processes.controls import build_child_environment, read_process_state
+from qlease.runtime.processes.controls import build_child_environment, read_cpu_time_s, read_process_state
 from qlease.runtime.processes.pool_child import HEADER, STATUS_FATAL, STATUS_VALUE, ChildOptions
 from qlease.runtime.processes.running_time import limit_running_time
 
@@ -101,6 +101,7 @@ class PoolProcess:
         self._pid: int | None = None
         self._is_idle = False
         self._is_suspended = False
+        self._start_cpu_s = 0.0
 
     @property
     def is_ready(self) -> bool:
@@ -120,12 +121,16 @@ class PoolProcess:
                 self._pid, self._is_idle = int((await self._read_response())[1]), True
             self._cleanup = cleanup.pop_all()
 
+    def read_job_cpu_s(self) -> float:
+        """Return the CPU time of the present job, or 0 without one."""
+        return 0.0 if self._is_idle or self._pid is None else read_cpu_time_s(self._pid) - self._start_cpu_s
+
     async def run(self, payload: bytes, timeout_s: float | None) -> bytes:
         """Return the target's result, or raise its `QleaseError`, `JobTimeoutError` or `ChildExitedError`.
 
         `timeout_s` excludes pauses. A child that another process has stopped is continued.
         """
-        self._is_idle = False
+        self._is_idle, self._start_cpu_s = False, read_cpu_time_s(self._pid) if self._pid else 0.0
         try:
             async with limit_running_time(timeout_s, self._check_child):
                 # If the child has exited, reading the response reports its status.
@@ -258,6 +263,10 @@ class ProcessPool:
         for _ in range(self.process_count, process_count):
             self.process_count += 1
             self._schedule_replacement(None)
+
+    def count_long_jobs(self, min_cpu_s: float) -> int:
+        """Return how many running jobs have used `min_cpu_s` of CPU time."""
+        return sum(child.read_job_cpu_s() >= min_cpu_s for child in self._children)
 
     async def run(self, payload: bytes, timeout_s: float | None) -> bytes:
         """Like `PoolProcess.run`. Callers get children in FIFO order, and `timeout_s` excludes that wait."""

@@ -25,6 +25,10 @@ _MAX_COMMIT_DELAY_NS = 300 * MILLISECOND
 # Compilations and slow disks delay commits too, so delay is ignored below this share of the initial limit.
 _MIN_SHARE_UNDER_DELAY = 0.4
 _MIN_COUNT_UNDER_DELAY = 8
+# Once saturated cores delay commits by this much, more programs only slow the others. The limit then decays to the
+# initial one, by this factor per sample.
+_SATURATED_COMMIT_DELAY_NS = 20 * MILLISECOND
+_SATURATED_DECAY_FACTOR = 0.95
 
 # A stall or a failover distorts fewer samples in a row than this.
 _OVERLOADED_SAMPLE_COUNT = 3
@@ -51,7 +55,7 @@ _MAX_UNTESTED_FACTOR = 1.5
 class LoadSample(NamedTuple):
     """`commit_latency_ns` is the median over the shards that have reported since the last sample.
 
-    `rollback_rate` is per second, over about the last second.
+    `rollback_rate` is per second, over about the last second. `are_cores_saturated` is for a cluster on a few cores.
     """
 
     worker_lags_ns: Sequence[int]
@@ -60,6 +64,7 @@ class LoadSample(NamedTuple):
     running_count: int
     rollback_rate: float = 0.0
     worker_busy_fractions: Sequence[float] = ()
+    are_cores_saturated: bool = False
 
 
 class _Level(Enum):
@@ -89,6 +94,7 @@ class ConcurrencyController:
         self._max_late_share = settings.max_late_share
         self._normal_lag_ns, self._saturated_lag_ns = scale(_NORMAL_LAG_NS), scale(_SATURATED_LAG_NS)
         self._max_commit_delay_ns = scale(_MAX_COMMIT_DELAY_NS)
+        self._saturated_commit_delay_ns = scale(_SATURATED_COMMIT_DELAY_NS)
         self._log_batch_ns = MAX_HOLD_NS
         self._overloaded_count = 0
         self._count_since_shedding = _SHEDDING_SAMPLE_COUNT
@@ -116,7 +122,14 @@ class ConcurrencyController:
         level = self._classify_sample(sample)
         if level in (_Level.LIGHT, _Level.BUSY):
             self._overloaded_count = 0
-            self._increase_limit(sample, level)
+            is_delayed = sample.are_cores_saturated and sample.commit_latency_ns > self._saturated_commit_delay_ns
+            if is_delayed and self._limit >= self._initial_limit:
+                self._limit, self._increase = (
+                    max(_SATURATED_DECAY_FACTOR * self._limit, self._initial_limit),
+                    _MIN_INCREASE,
+                )
+            else:
+                self._increase_limit(sample, level)
             return
         self._overloaded_count += 1
         if self._overloaded_count >= (1 if self._is_near_capacity else _OVERLOADED_SAMPLE_COUNT):
@@ -142,7 +155,7 @@ class ConcurrencyController:
             return _Level.OVERLOADED
         is_suspect = self._is_near_capacity or sample.late_share > 0.1 * self._max_late_share
         is_busy = lag_ns > self._normal_lag_ns / (2 if is_suspect else 1) or delay > 0.25
-        return _Level.BUSY if is_busy else _Level.LIGHT
+        return _Level.BUSY if is_busy or sample.are_cores_saturated else _Level.LIGHT
 
     def _compute_rollback_level(self, sample: LoadSample) -> float:
         """Return the rollback rate as a multiple of its limit. A single rollback says nothing about load."""
