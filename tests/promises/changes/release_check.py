@@ -22,7 +22,7 @@ from typing import NamedTuple
 from qlease.model.errors import QleaseError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from tests.cluster.harness import QLEASE_COMMAND
-from tests.promises.changes.campaign import Campaign, LivenessError, print_report
+from tests.promises.changes.campaign import CHANGES, REPAIR_AFTER_S, Campaign, LivenessError, print_report
 from tests.promises.changes.pause_probe import list_longest_waits_s, measure_waits
 from tests.promises.checker import Violation
 
@@ -43,9 +43,9 @@ class Interval(NamedTuple):
 
 
 class ReleaseCheck(Campaign):
-    """Runs the method `run_NAME` for each of `STEPS`."""
+    """Each of `STEPS` is a change of the campaign, or names a method `run_NAME`."""
 
-    STEPS = ()
+    STEPS = ("settings", "testbed", "shards", "workers", "coordinators", "repair", "upgrade", "coordinators")
     PROBE_COUNT = 4
 
     def __init__(self, options):
@@ -91,7 +91,13 @@ class ReleaseCheck(Campaign):
             self.run_step(name)
 
     def run_step(self, name):
-        getattr(self, f"run_{name}")()
+        """A change's preparation adds the hosts that it needs, and for a repair waits until that has begun."""
+        if name not in CHANGES:
+            getattr(self, f"run_{name}")()
+            return
+        with self.measure_interval(name):
+            getattr(self, f"prepare_{name}")()()
+        self.deployment.stop_hosts(self.dead_hosts.intersection(self.deployment.supervisors))
 
     def print_intervals(self):
         """A stream's first gap includes its client's timeout of 3 s if its gateway has failed silently."""
@@ -105,17 +111,6 @@ class ReleaseCheck(Campaign):
             )
             text = " | ".join(" ".join(f"{wait_s:.2f}" for wait_s in column) for column in columns)
             print(f"| {name} | {self.compute_reservation_rate(start):,.0f} | {end - start - SETTLING_S:.0f} | {text} |")
-
-
-class ChangeCheck(ReleaseCheck):
-    STEPS = ("settings", "testbed", "shards", "workers", "coordinators", "repair", "upgrade", "coordinators")
-
-    def run_step(self, name):
-        """The preparation adds the hosts that a change needs, and for a repair waits until it has begun."""
-        with self.measure_interval(name):
-            getattr(self, f"prepare_{name}")()()
-        self.deployment.stop_hosts(self.dead_hosts.intersection(self.deployment.supervisors))
-        self.counts[f"change {name}"] += 1
 
 
 class PeakCheck(ReleaseCheck):
@@ -138,7 +133,7 @@ class PeakCheck(ReleaseCheck):
 
     def list_plan_options(self):
         sizes = {"coordinators": 5, "shards": 2, "workers": 3, "spares": 1, "gateways": 1, "relays": 1, "samplers": 1}
-        return [item for name, count in sizes.items() for item in (f"--{name}", count)]
+        return [f"--set=repair_after_s={REPAIR_AFTER_S}", *(f"--{name}={count}" for name, count in sizes.items())]
 
     @contextlib.contextmanager
     def run_benchmark(self, workload, *options):
@@ -163,7 +158,7 @@ class PeakCheck(ReleaseCheck):
             self.violations.append(Violation("P6", "bench", workload, str(report["checks"])))
 
     def run_steps(self):
-        duration_s = PEAK_STEP_S * (len(self.step_names) + 1)
+        duration_s = self.options.duration or PEAK_STEP_S * (len(self.step_names) + 1)
         with self.run_benchmark("adjacent", "--rate", self.options.peak_rate, "--duration", duration_s) as report:
             super().run_steps()
         if report["on_time_share"] < MIN_ON_TIME_SHARE:
@@ -267,7 +262,7 @@ class PeakCheck(ReleaseCheck):
 
 
 def main():
-    checks = {"peak": PeakCheck, "changes": ChangeCheck}
+    checks = {"peak": PeakCheck, "changes": ReleaseCheck}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("check", choices=checks)
     parser.add_argument("directory", type=Path)
@@ -275,8 +270,9 @@ def main():
     parser.add_argument("--rate", type=float, default=1, help="recorded programs per second")
     parser.add_argument("--peak-rate", type=float, default=42, help="programs of `adjacent` per second")
     parser.add_argument("--min-reservations", type=float, default=50_000, help="per second, awaited before a fault")
+    parser.add_argument("--duration", type=float, help=f"of `adjacent`; by default {PEAK_STEP_S} s for each step")
     parser.add_argument("--subnet", default="127.0.77", help="the first three bytes of the hosts' loopback addresses")
-    parser.add_argument("--step", action="append", help="run only this step; repeatable")
+    parser.add_argument("--step", action="append", help="run only this fault or change; repeatable")
     parser.set_defaults(time_scale=1, regions=False, stored_mib=0)
     options = parser.parse_args()
     options.directory.mkdir()
