@@ -39,6 +39,7 @@ class LoopbackDeployment:
         self.root, self.plan_directory, self.partition_file = root, root / "plan", root / "partition.json"
         self.unused_hosts = (f"{subnet}.{number}" for number in range(1, 255))
         self.supervisors, self.archive_variables, self.later_hosts = {}, {}, set()
+        self.cores_by_host = {}
         self.block_messages([])
 
     def open_plan(self):
@@ -82,6 +83,8 @@ class LoopbackDeployment:
                 self.supervisors[host] = psutil.Popen(
                     [*QLEASE_COMMAND, "node", *arguments], env=self.build_environment(host), stdout=log, stderr=log
                 )
+            if host in self.cores_by_host:
+                self.supervisors[host].cpu_affinity(self.cores_by_host[host])
 
     def list_processes(self, hosts):
         supervisors = [self.supervisors[host] for host in hosts if self.supervisors[host].poll() is None]

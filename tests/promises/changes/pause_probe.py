@@ -51,11 +51,12 @@ def run_bell_circuits(client, stop_event):
 
 
 def run_probes(urls, admin_token, links, stop_event, connection):
-    """Each probe has its own user, so that no fair share suspends it."""
+    """Each probe has its own user, so that no fair share suspends it. They begin on different gateways."""
     with contextlib.ExitStack() as stack:
         admin = stack.enter_context(Client(urls, admin_token))
         tokens = [admin.create_user(f"probe-{uuid.uuid4().hex[:8]}") for _ in range(len(links) + 1)]
-        bell_client, *clients = (stack.enter_context(Client(urls, token)) for token in tokens)
+        rotations = (urls[index % len(urls) :] + urls[: index % len(urls)] for index in range(len(tokens)))
+        bell_client, *clients = map(stack.enter_context, map(Client, rotations, tokens))
         executor = stack.enter_context(ThreadPoolExecutor(len(tokens)))
         futures = [executor.submit(follow_chains, *pair, stop_event) for pair in zip(clients, links, strict=True)]
         futures.append(executor.submit(run_bell_circuits, bell_client, stop_event))

@@ -12,6 +12,7 @@ import argparse
 import contextlib
 import itertools
 import json
+import os
 import signal
 import subprocess
 import threading
@@ -30,10 +31,11 @@ FAULT_DURATION_S = 3
 SETTLING_S = 3
 RATE_WINDOW_S = 2
 # Waits that begin later after a fault belong to the return of the failed node.
-ONSET_S = 0.5
+ONSET_S = 1.0
 MIN_ON_TIME_SHARE = 0.999
 MIN_CONSUMED_SHARE = 0.95
 PEAK_STEP_S = 12
+WORKER_CORE_COUNT = 2
 
 
 class Interval(NamedTuple):
@@ -124,8 +126,14 @@ class PeakCheck(ReleaseCheck):
         self.testbed, self.shards = BUILT_IN_TESTBEDS["reference"], itertools.cycle(range(2))
 
     def write_inventory(self, path):
-        """Each coordinator has one host, and so has each worker and the spare."""
+        """Each coordinator has one host, and so has each worker and the spare.
+
+        The workers have cores of their own, where their real-time priority preempts no replica.
+        """
         hosts = list(itertools.islice(self.deployment.unused_hosts, 9))
+        cores = sorted(os.sched_getaffinity(0))
+        worker_cores, coordinator_cores = cores[:WORKER_CORE_COUNT], cores[WORKER_CORE_COUNT:]
+        self.deployment.cores_by_host = dict(zip(hosts, [coordinator_cores] * 5 + [worker_cores] * 4, strict=True))
         tables = [f'hosts = ["{host}"]\ncores = 4\ncoordinator = {index}' for index, host in enumerate(hosts[:5])]
         tables.append(f"hosts = {json.dumps(hosts[5:])}\ncores = 1")
         path.write_text("".join(f"[[groups]]\n{table}\nmemory_gib = 8\n" for table in tables))
