@@ -113,3 +113,25 @@ def test_revocation_of_every_run_stores_few_pages_in_one_entry(monkeypatch, has_
     assert page_counts.total() == 20 and max(page_counts.values()) <= MAX_PAGED_PROGRAMS_PER_SWEEP
     cluster.start_node("worker-0")
     assert auditor.audit_after_recovery().violations == []
+
+
+def test_worker_that_restarts_at_once_makes_no_entry_store_many_pages(monkeypatch):
+    """A worker's move back to its own node is such a restart. An entry with 100 pages outlasts the election timeout."""
+    cluster = create_cluster(coordinator_count=1, testbed=build_line_testbed(2, data_qubits=100))
+    auditor, service, page_counts = SimulatedAuditor(cluster), cluster.simulator.get_node(LEADER), Counter()
+    jobs = [submit_mirror_program(cluster, (0, 1), gate_count=200) for _ in range(40)]
+    programs = service.state.live_runs.values()
+    assert cluster.simulator.wait_until(lambda: sum(bool(p.record.history.results) for p in programs) == 40, 9 * SECOND)
+    put_page = service.state.program_store.put_page
+
+    def count_page(*arguments):
+        page_counts[service.replica.applied_index] += 1
+        put_page(*arguments)
+
+    monkeypatch.setattr(service.state.program_store, "put_page", count_page)
+    cluster.kill_node("worker-0")
+    cluster.start_node("worker-0")
+    assert cluster.simulator.wait_until(lambda: sum(p.record.epoch for p in programs) == 40, SECOND)
+    assert page_counts.total() >= 40 and max(page_counts.values()) <= 3 * MAX_PAGED_PROGRAMS_PER_SWEEP
+    assert auditor.audit_after_recovery().violations == []
+    assert {job.status.rollback_count for job in jobs} == {1}

@@ -36,7 +36,7 @@ MAX_STARTS_PER_SWEEP = 8
 MAX_PAGED_PROGRAMS_PER_SWEEP = 8
 # A worker that has not stopped the last run may be lost. A restart waits for it this fraction of the report timeout.
 RESTART_DELAY_DIVISOR = 3
-# A program of at most this many operations is never deferred by the limit on runs.
+# A program of at most this many operations is never deferred by a limit on runs or pages.
 MAX_EXEMPT_OPERATION_COUNT = 256
 # Releases up to 0.5.0 logged larger values, whose sum with a lifetime and a timestamp overflows int64.
 _MAX_REPORT_TIMEOUT_US = 2**62
@@ -166,10 +166,14 @@ class RunController:
                 record.listed_heralds.pop(oldest, None)
         self._record.revision += 1
         self._changed_workers.add(worker)
+        # A start stores the last run's page. Beyond this budget, later sweeps start the runs.
+        page_budget = 2 * MAX_PAGED_PROGRAMS_PER_SWEEP if self._layouts.has_controller else math.inf
         for program in self._registry.programs.values():
             if worker in program.workers:
                 program.record.rollback_count -= self._layouts.has_controller and program.is_resuming
-                self._roll_back(program)
+                needs_budget = bool(program.record.history.results) and not _is_exempt(program)
+                self._roll_back(program, should_defer=needs_budget and not page_budget)
+                page_budget -= needs_budget and program.record.run is not None
 
     def _set_timeouts(self) -> None:
         report_timeout_us = self._record.report_timeout_us or self._scale_to_us(REPORT_TIMEOUT_NS)
@@ -200,9 +204,7 @@ class RunController:
     def _has_capacity(self, program: Program, user_run_counts: Counter[str]) -> bool:
         """For a user without a run, each other user counts once, so that nobody's long programs exclude the others."""
         run_count = len(self._live_runs) if program.record.user in user_run_counts else len(user_run_counts)
-        limit, is_small = self._record.run_limit, program.progress.total_count <= MAX_EXEMPT_OPERATION_COUNT
-        is_exempt = is_small or program.compiled.demand.deadline_s is not None
-        return limit is None or run_count < limit or is_exempt
+        return (limit := self._record.run_limit) is None or run_count < limit or _is_exempt(program)
 
     def _start_deferred_runs(self) -> None:
         """Prefer the users with the fewest runs, and then the oldest programs."""
@@ -290,3 +292,7 @@ class RunController:
                 page_budget -= program.history.store_full_pages(is_final=is_format4 and not program.is_executing)
             self._registry.store_if_closed(program, now_us)
         self._start_deferred_runs()
+
+
+def _is_exempt(program: Program) -> bool:
+    return program.progress.total_count <= MAX_EXEMPT_OPERATION_COUNT or program.compiled.demand.deadline_s is not None
