@@ -2,6 +2,7 @@
 
 import pytest
 
+from qlease.devices.backpressure import RowCostMeter
 from qlease.devices.kernel.executor import Executor
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.herald_copies import decode_batch
@@ -108,3 +109,16 @@ def test_busy_executor_without_rows_does_not_slow_the_crossing_programs_of_its_r
         cluster.simulator.run_for(SECOND)
         operation_counts.append(count_events(cluster, "remote_operations"))
     assert operation_counts[1] > 0.9 * operation_counts[0] > 0
+
+
+def test_executor_that_was_busy_with_one_row_does_not_stop_its_controller(monkeypatch):
+    """An executor that loads the plans of a rollback measures such a cost, just before the rows of all those runs."""
+    cluster = start_programs()
+    with monkeypatch.context() as context:
+        context.setattr(RowCostMeter, "add_interval", lambda meter, *_: setattr(meter, "cost_ns", 100 * MILLISECOND))
+        cluster.simulator.run_for(100 * MILLISECOND)
+    cluster.simulator.run_for(SECOND // 2)
+    operation_count = count_events(cluster, "remote_operations")
+    cluster.simulator.run_for(SECOND)
+    assert count_events(cluster, "remote_operations") - operation_count > 0.4 * STEP_RATE
+    assert count_events(cluster, "rollbacks") == 0

@@ -7,7 +7,7 @@ alone reacts too late, and forgets an overload while the rolled-back runs are id
 from typing import Final
 
 from qlease.devices.clock import NetworkClock
-from qlease.model.time_units import SECOND
+from qlease.model.time_units import MILLISECOND, SECOND
 
 # Below this busy fraction most of the time is per turn, so the measured cost of a row is only an upper bound.
 MIN_MEASURED_BUSY_FRACTION: Final = 0.5
@@ -19,6 +19,8 @@ MEMORY_HALF_LIFE_NS: Final = 2 * SECOND
 LOCAL_ROW_WEIGHT: Final = 0.2
 # The share of each worker's recent rows that an update of the costs keeps.
 ROW_COUNT_DECAY: Final = 0.9
+# A cost from a few rows can be far too high, and only more rows correct it. A real backlog this long causes a rollback.
+MAX_BACKLOG_NS: Final = 250 * MILLISECOND
 
 
 class RowCostMeter:
@@ -70,5 +72,5 @@ class BacklogEstimator:
         now_ns, row_count = self._clock.real_ns, step_count + LOCAL_ROW_WEIGHT * local_count
         self._row_counts[worker] = self._row_counts.get(worker, 0) + row_count
         work_ns = round(row_count * self.costs_ns.get(worker, 0) / MAX_BUSY_FRACTION)
-        self._done_ns[worker] = max(self._done_ns.get(worker, now_ns), now_ns) + work_ns
+        self._done_ns[worker] = min(max(self._done_ns.get(worker, now_ns), now_ns) + work_ns, now_ns + MAX_BACKLOG_NS)
         self.drained_ns = max(self.drained_ns, self._done_ns[worker])
