@@ -1,7 +1,7 @@
 # A distribution's interpreter is built with profile-guided optimization. One from pyenv usually is not, and is slower.
 PYTHON ?= $(shell /usr/bin/python3 -c "import ensurepip, tomllib" 2>/dev/null && echo /usr/bin/python3 || echo python3)
 BIN := .venv/bin
-PIP_INSTALL := $(BIN)/pip install --quiet --no-compile --constraint requirements.lock --editable
+PIP_INSTALL := $(BIN)/pip install --quiet --no-compile --constraint requirements.lock
 # pip compiles no bytecode, so the first import must cache it. Otherwise imports take three times as long in every process.
 unexport PYTHONDONTWRITEBYTECODE
 
@@ -31,17 +31,20 @@ $(BIN)/pip:
 	$(PYTHON) -m venv .venv
 
 # Without the development tools, which take a third of the installation's time.
+# The kernel compiles while pip installs the other dependencies. If that fails, the first cluster compiles it.
 .venv/product: pyproject.toml requirements.lock | $(BIN)/pip
-	$(PIP_INSTALL) .
+	$(PIP_INSTALL) msgspec numba platformdirs zstandard
+	PYTHONPATH="$(CURDIR)/src" $(BIN)/python -c "from qlease.devices.kernel.compilation import compile_kernels; compile_kernels()" & \
+	$(PIP_INSTALL) --editable . && wait
 	touch $@
 
 .venv/installed: pyproject.toml requirements.lock | $(BIN)/pip
-	$(PIP_INSTALL) ".[dev]"
+	$(PIP_INSTALL) --editable ".[dev]"
 	touch .venv/product $@
 
 # The optional libraries that only their own tests need.
 .venv/libraries: .venv/installed
-	$(PIP_INSTALL) ".[cirq,pennylane,pytket]"
+	$(PIP_INSTALL) --editable ".[cirq,pennylane,pytket]"
 	touch $@
 
 # Tests every interface with the lowest version that pyproject.toml allows of each dependency. Needs uv.
