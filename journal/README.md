@@ -143,6 +143,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [The roofline of each role](roofline-0.7.md)
 - [The roofline of a one-core host](one-core-roofline.md)
 - [A worker's CPU time is cache misses](worker-cpu.md)
+- [What a controller's time goes to](controller-cost.md)
 - [The kernel on one-core hosts](small-hosts.md)
 - [An executor that needs more than its core](executor-overload.md)
 - [One-core hosts in the simulator](simulated-hosts.md)

@@ -95,7 +95,7 @@ Claiming more than the slots is the fastest, but gives up the argument that no r
 `try-release` 6,886/s, `wound-wait` 4,295/s, and `greedy` 4,742/s with 52% of pairs consumed. Without the rule that one attempt per queue claims at a time, the first two made 1,907 and 1,810.
 
 A lone chain over three hops takes 7.00 ms per gate, against 7.61 in 0.6.0. The scheduler takes 3 to 4.5 us per one-hop operation and 16 to 24 per six-hop operation.
-Compiling it without NumPy's negative indices gained about 10%; I left that out, because it depends on Numba's internals.
+Compiling it without NumPy's negative indices gained about 10%. I first left that out, because it depends on Numba's internals, and [added it later](controller-cost.md#the-kernel).
 
 ## A light user's chain
 

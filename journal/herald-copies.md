@@ -57,3 +57,17 @@ In the one-core model with 48 workers, the controller is 63% busy instead of 61%
 
 A controller faults its runs when their lease lapses. I tried not to. With a shard that was paused or without a majority for 0.6, 1 and 2.5 s, the rollbacks were the same: 0, 1 and 1. P5 makes the shard revoke a
 run after 0.7 s without reports, long before the 1.5 s of a lease. Only a one-way cut of the grants differed, and there a worker must stop. So pausing a single run in the kernel would gain nearly nothing.
+
+## The limit on unstored turns
+
+A controller computes nothing while a batch has waited for two round trips and a tick. That was the median round trip, which follows the queue that the controller itself causes. On 24 one-core hosts with a slow one
+for the controller, receipts took 300 to 500 ms, and loading plans after the rollbacks took 31% of its time. `adjacent --rate 56`, one run each:
+
+| | Operations/s | Rollbacks |
+|---|---|---|
+| The median | 29,000 | 3,600 |
+| With a longer lookahead | 29,000 | 3,380 |
+| **The minimum of the last 5 to 10 s, and no plan is loaded meanwhile** | **50,000** | **467** |
+| Also without real-time priority | 59,000 | No late step |
+
+The code takes the minimum of 10 s. A batch is also repeated a tick later than before, which I did not measure on hosts.

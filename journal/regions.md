@@ -69,7 +69,22 @@ The backbone sends each processor's peak use per millisecond. A peak per turn of
 serves here too: ignore the success, and draw again. A half that can wait for a lifetime still needs one of the region's own slots, so no announcement has to reach that far.
 
 A crossing route was still limited to three bookings at each end, which is 330 operations/s over six hops and less than `service` offers to its busiest pairs. An end needs no spare slot, so it may now take a fourth
-while no booking swaps there: 1,666 operations instead of 1,306 in the first 4 s. One controller has seven. The next step would be a larger loan at the ends, which a region must be able to recall for a purifying program.
+while no booking swaps there: 1,666 operations instead of 1,306 in the first 4 s. One controller has seven.
+
+## Overbooked ends
+
+I had planned a larger loan at the ends, which a region must be able to recall for a purifying program. But an end holds its slot mostly while the other hops generate, and a booking can do that before it has the slot.
+With fewer than twice as many bookings as slots, no cycle of waits is possible. The scheduler alone, with three copies of a pinned program of `service` for 1.5 s, in operations/s:
+
+| Bookings at an end with four slots | 4 | 5 | **6** | 7 | One controller |
+|---|---|---|---|---|---|
+| 11 hops, several routes | 319 | 396 | **459** | 502 | 535 |
+| 5 hops, several routes | 457 | 523 | **591** | 611 | 706 |
+| 4 hops, one route | 319 | 323 | **323** | 323 | 355 |
+| 62 different programs at once | 13,435 | 13,539 | **13,422** | 13,261 | 18,425 |
+
+99% of the pairs were consumed in each case, and they were stored up to 6% longer. Four of nine sampled programs had one route, whose links are the limit: placement takes a detour only around links that are overloaded.
+My first rule yielded to any waiting swap, even a later one, and the two then woke each other for ever.
 
 ## On one-core hosts
 

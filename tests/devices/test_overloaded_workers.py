@@ -122,3 +122,21 @@ def test_executor_that_was_busy_with_one_row_does_not_stop_its_controller(monkey
     cluster.simulator.run_for(SECOND)
     assert count_events(cluster, "remote_operations") - operation_count > 0.4 * STEP_RATE
     assert count_events(cluster, "rollbacks") == 0
+
+
+@pytest.mark.parametrize("worker", ["worker-0", "worker-1"])
+def test_loaded_testbed_survives_a_stall_that_follows_one_of_its_controller(worker):
+    """The first stall leaves the least lead. The second begins within a turn, so it delays computed steps."""
+    testbed = build_line_testbed(8, success_probability=1.0, attempt_period_us=200)
+    cluster = SimulatedCluster(build_layout(testbed, 3, True, coordinator_count=1))
+    for first in range(0, 8, 2):
+        submit_mirror_program(cluster, (first, first + 1) * 16, gate_count=2000, executions=90, is_clifford=True)
+    cluster.run_until(3 * SECOND)
+    rollback_count, operation_count = (count_events(cluster, name) for name in ("rollbacks", "remote_operations"))
+    for read_count in (3, 6, 9):
+        cluster.simulator.pause_node("worker-0", 200 * MILLISECOND)
+        cluster.simulator.run_for(199 * MILLISECOND)
+        cluster.simulator.pause_node(worker, 180 * MILLISECOND, after_clock_reads=read_count)
+        cluster.simulator.run_for(600 * MILLISECOND)
+    assert count_events(cluster, "rollbacks") == rollback_count
+    assert count_events(cluster, "remote_operations") - operation_count > 15_000

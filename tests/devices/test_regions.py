@@ -309,6 +309,47 @@ def test_failure_in_one_region_leaves_the_other_running(worker):
     assert rollback_counts[0] == 0 < min(rollback_counts[1:])
 
 
+def create_grid_regions(**fields):
+    testbed = TestbedSpec(40, build_grid_links(5, 8), **fields)
+    layout = build_layout(testbed, 5, region_count=2, coordinator_count=1, settings=Settings(trace=True))
+    assert layout.processor_regions[9] != layout.processor_regions[30]
+    return SimulatedCluster(layout)
+
+
+def test_distant_processors_have_more_bookings_than_the_backbone_has_slots():
+    cluster = create_grid_regions()
+    auditor = SimulatedAuditor(cluster)
+    for _ in range(2):
+        submit_gates(cluster, (9, 30) * 8, 8, 100, "user")
+    cluster.run_until(SECOND)
+    ledger = cluster.simulator.get_node("ledger-0-c0")
+    first_count = ledger.state.count_events()["remote_operations"]
+    cluster.simulator.run_for(SECOND)
+    assert ledger.state.count_events()["remote_operations"] - first_count > 550
+    assert_no_violation(auditor.audit_after_recovery())
+
+
+@pytest.mark.parametrize("slot_count", [4, 8])
+def test_overbooked_ends_do_not_wait_in_a_cycle(slot_count):
+    """No pair expires, which would otherwise end the deadlock."""
+    cluster = create_grid_regions(communication_qubits=slot_count, pair_lifetime_ms=1e6)
+    for ends in [(9, 30), (30, 25), (25, 9), (9, 14), (14, 30)]:
+        submit_gates(cluster, ends * 8, 8, 15, f"user-{ends}")
+    assert cluster.run_until_done(20 * SECOND)
+    assert {job.status.state for job in cluster.jobs} == {"completed"}
+
+
+def test_route_through_an_overbooked_end_does_not_starve():
+    testbed = TestbedSpec(8, ((0, 1), (1, 2), (2, 3), (3, 4), (4, 5), (5, 6), (1, 7), (7, 4)))
+    layout = build_layout(testbed, 5, region_count=2, coordinator_count=1)
+    cluster = SimulatedCluster(layout)
+    bulk_job = submit_gates(cluster, (1, 4) * 16, 16, 400, "bulk")
+    job = submit_gates(cluster, (0, 6), 1, 10, "passing", at_ms=500)
+    assert cluster.simulator.wait_until(lambda: job.is_done, 3 * SECOND)
+    assert job.status.state == "completed"
+    assert not bulk_job.is_done
+
+
 def test_regions_end_and_return_with_the_slots_of_a_testbed_update():
     layout = build_layout(build_line_testbed(130), 7, True)
     for slot_count, controllers in [(3, ()), (2, ()), (4, (1, 2))]:

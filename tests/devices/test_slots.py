@@ -2,8 +2,10 @@ from random import Random
 
 import pytest
 
+from qlease.devices.kernel import scheduling
+from qlease.devices.kernel.space import has_headroom
 from qlease.model.testbed import TestbedSpec
-from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.devices.harness import assert_testbed_is_idle, count_occupied_slots
@@ -16,19 +18,28 @@ def build_two_hub_testbed(slot_count):
 
 
 @pytest.mark.parametrize("slot_count", [2, 4, 8, 13])
-def test_adjacent_hubs_stay_within_their_slots_and_finish(slot_count):
+def test_adjacent_hubs_stay_within_their_slots_and_finish(monkeypatch, slot_count):
     cluster = create_cluster(build_two_hub_testbed(slot_count), worker_count=3, coordinator_count=1)
     auditor = SimulatedAuditor(cluster)
     pairs = [(0, 1), (0, 2), (0, 3), (0, 4), (1, 7), (1, 8), (1, 9), (2, 10), (5, 11), (5, 6)]
     for seed, pair in enumerate(pairs):
         program = generate_mirror_program(Random(seed), pair * 6, 60, pinned=True)
         cluster.submit(program.submission, expected=program.expected)
-    peak_count = 0
-    while not all(job.is_done for job in cluster.jobs):
-        assert cluster.time_ns < 60 * SECOND
-        cluster.simulator.run_for(400 * MICROSECOND)
-        peak_count = max(peak_count, count_occupied_slots(cluster, 0), count_occupied_slots(cluster, 1))
-    assert peak_count == slot_count
+    occupied_counts, run_events = set(), scheduling.run_events
+
+    def run_single_events(tables, max_count):
+        """A turn has many events, and the peak can lie between any two."""
+        next_ns = run_events(tables, 0)
+        for _ in range(max_count):
+            if next_ns > tables.counters[0]["horizon_ns"] or not has_headroom(tables):
+                break
+            next_ns = run_events(tables, 1)
+            occupied_counts.update(count_occupied_slots(cluster, hub) for hub in (0, 1))
+        return next_ns
+
+    monkeypatch.setattr(scheduling, "run_events", run_single_events)
+    assert cluster.run_until_done(60 * SECOND)
+    assert max(occupied_counts) == slot_count
     assert all(list(job.status.counts) == [job.expected] for job in cluster.jobs)
     assert sum(job.status.rollback_count for job in cluster.jobs) == 0
     assert auditor.audit_after_recovery().violations == []

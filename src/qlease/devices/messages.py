@@ -29,7 +29,8 @@ class BackbonePart(SchedulePart, tag=2):
     """To a region: the rows of its executors, and its `SLOT_ROW` and `PERIOD_ROW` records.
 
     The backbone has `runs` there, and has announced every period that starts before network time `announced_ns`.
-    `slot_use` has a row of int16 for each of the region's processors, with its peak in the buckets from `first_bucket`.
+    `slot_use` is compressed. It has a row of int16 for each of the region's processors, with its peak in the buckets
+    from `first_bucket`.
     """
 
     slots: RowBlock

@@ -18,7 +18,18 @@ SEEDS = [(0, False), (1, True), *((FIRST_CLAIM_PROTOCOL_SEED + offset, False) fo
 SEEDS += [(FIRST_PURIFYING_SEED + offset, False) for offset in (1, 8)]
 PRINT_FINGERPRINT = """
 import logging
+import numpy as np
+from qlease.devices.kernel.array_table import ArrayTable
 from qlease.verify.simulation.scenario import run_seed
+
+class CheckedArray(np.ndarray):
+    def __getitem__(self, index):
+        for item in index if isinstance(index, tuple) else [index]:
+            assert not isinstance(item, (int, np.integer)) or item >= 0, f"the index {{index}} is negative"
+        return super().__getitem__(index)
+
+set_array = ArrayTable.__setattr__
+ArrayTable.__setattr__ = lambda table, name, array: set_array(table, name, array.view(CheckedArray))
 logging.disable()
 print(run_seed({}, is_pooling={}).fingerprint)
 """
@@ -30,7 +41,7 @@ DECISIONS = {
 
 @pytest.mark.parametrize(("seed", "is_pooling"), SEEDS)
 def test_uncompiled_kernel_gives_the_same_ledger(seed, is_pooling):
-    """Python also checks every index, which the compiled code does not."""
+    """Python also checks every index, which the compiled code does not. A negative one is an error too."""
     command = [sys.executable, "-c", PRINT_FINGERPRINT.format(seed, is_pooling)]
     environment = os.environ | {"NUMBA_DISABLE_JIT": "1"}
     uncompiled = subprocess.run(command, env=environment, capture_output=True, text=True, check=True).stdout

@@ -5,7 +5,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from qlease.devices.kernel import heap, joins, tables
+from qlease.devices.kernel import events, heap, joins, tables
 from qlease.devices.kernel.executor import NO_STEPS, Executor
 from qlease.devices.kernel.memory import KernelMemory
 from qlease.model.testbed import Testbed, TestbedSpec
@@ -26,6 +26,26 @@ def test_heap_returns_its_keys_in_order_while_its_pool_grows():
             node = heap.create_node(memory.tables, keys[-1], tables.BIRTH, 0, 0)
             root = heap.merge_heaps(memory.tables.nodes, root, node)
     assert memory.counters.free_node_count == len(memory.tables.nodes) - 1 - len(keys)
+
+
+@pytest.mark.parametrize("max_delay_ns", [100_000, 100_000_000, 400_000_000, 1 << 40])
+def test_events_leave_in_order_of_time_within_and_beyond_the_wheel(max_delay_ns):
+    memory, random, times_ns = KernelMemory(TESTBED, [0, 0], 0), Random(1), {}
+    memory.tables.wheel, run = np.zeros(events.WHEEL_LENGTH, np.int64), memory.create_run(number=0)
+    for _ in range(1500):
+        memory.provide_headroom()
+        index = events.find_next_event(memory.tables)
+        assert times_ns.get(index) == min(times_ns.values(), default=None)
+        if index and random.random() < 0.35:
+            memory.counters.now_ns = times_ns.pop(index)
+            events.remove_event(memory.tables, index)
+            heap.free_node(memory.tables, index)
+        elif index and random.random() < 0.1:
+            del times_ns[index := random.choice(list(times_ns))]
+            memory.tables.nodes[index].version = -1
+        else:
+            time_ns = int(memory.counters.now_ns) + random.randrange(max_delay_ns)
+            times_ns[events.schedule_event(memory.tables, time_ns, tables.START_ROW, run, 0)] = time_ns
 
 
 def test_joins_keep_their_values_through_removals_and_growth():

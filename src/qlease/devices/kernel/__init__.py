@@ -5,6 +5,7 @@ that schedule to the *executors*, which host the processors. They measure, excha
 each expiry and each deadline on their own clocks, and report. An operation whose inputs were really late never commits.
 
     tables, heap, joins   the arrays of a kernel, its priority queues, and its table of partly arrived inputs
+    events                the controller's queue of future events
     frames                evaluates a Pauli frame: times on the controller, and values on an executor
     scheduling            the controller's event loop, over `dataflow`, `attempts`, `booking` and `links`
     execution             an executor's event loop
@@ -12,5 +13,6 @@ each expiry and each deadline on their own clocks, and report. An operation whos
     memory, loading       grow the arrays, and fill them from a run's plan with `graph_rows`
     scheduler, executor   the two kernels behind methods that take and return arrays, with no clock and no I/O
 
-Functions with `@jit` allocate nothing, and give the same results uncompiled (`NUMBA_DISABLE_JIT=1`).
+Functions with `@jit` allocate nothing, and give the same results uncompiled (`NUMBA_DISABLE_JIT=1`). They must use no
+negative index into `Tables`.
 """

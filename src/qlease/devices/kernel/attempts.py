@@ -6,10 +6,11 @@ The steps of an attempt leave together when it succeeds, so an abort sends nothi
 from typing import Final
 
 from qlease.devices.kernel.dataflow import CORRECTS_AT_ONCE, NEEDS_FRAME, append_step, follow_edges
+from qlease.devices.kernel.events import schedule_event
 from qlease.devices.kernel.fidelity import compute_budget_wait_ns, compute_fidelity
 from qlease.devices.kernel.frames import add_frame_source
 from qlease.devices.kernel.generation import append_herald, draw_uniform, fault_run
-from qlease.devices.kernel.heap import push_task, schedule_event
+from qlease.devices.kernel.heap import push_task
 from qlease.devices.kernel.hop_claims import end_claim
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.links import close_order, find_first_waiter, needs_booking, order_pair, update_link

@@ -5,7 +5,9 @@ never wait for slots in a cycle. The attempts between two parts book in order of
 then. Their queue waits for one resource that blocks its head.
 
 An end without purification needs no slot beyond its claim. Where two controllers share a processor, and so each has few
-slots, such ends may therefore claim the last one too, as long as no other booking needs it.
+slots, such ends may therefore claim the last one too, as long as no other booking needs it. They may even *overbook* it
+by half of its slots, so that the other hops generate while an end waits for a slot. In a cycle of waits, every slot of
+some processors would be held by a booking that waits at another of them, and too few are overbooked for that.
 
 Shorter routes could keep some resource of a long one full for ever. So an attempt that a much later one has overtaken
 is *overdue*, and may exceed each limit by one booking. That blocks all others, and it starts when its slots are free.
@@ -193,7 +195,9 @@ def _needs_spare_slot(route: Record, position: int) -> bool:
 @jit
 def _get_claim_limit(tables: Tables, processor: Record, is_end: bool) -> int:
     is_shared = tables.counters[0].is_backbone != 0 or processor.backbone_slot_count > 0
-    return int(processor.claim_limit + (is_end and is_shared and processor.swap_claim_count == 0))
+    if is_end and is_shared and processor.swap_claim_count == 0:
+        return int(3 * (processor.claim_limit + 1) // 2)
+    return int(processor.claim_limit)
 
 
 @jit
@@ -220,15 +224,21 @@ def _is_link_blocked(tables: Tables, index: int, deadline_ns: int) -> bool:
 
 @jit
 def _is_processor_blocked(tables: Tables, index: int, deadline_ns: int, slot_count: int) -> bool:
-    """Bookings get slots first. So they wait while a one-hop request with an earlier deadline has none."""
+    """Bookings get slots first. So they wait while a one-hop request with an earlier deadline has none.
+
+    An overbooked processor has no idle slot, so overbooking yields to any such request, and to an earlier swap.
+    """
     processor = tables.processors[index]
     needed_count = 0 if _is_overdue(tables, processor, deadline_ns) else min(max(slot_count, 1), processor.claim_limit)
     if processor.claimed_count + needed_count > _get_claim_limit(tables, processor, slot_count == _END_SLOT):
         return True
+    is_overbooking = processor.claimed_count + needed_count > processor.claim_limit + 1
+    waiter = find_first_waiter(tables, ~index) if is_overbooking else 0
+    if waiter and tables.nodes[waiter].value != _END_SLOT and tables.nodes[waiter].key < deadline_ns:
+        return True
     for port in range(processor.first_port, processor.first_port + processor.port_count):
-        if tables.links[tables.ports[port]].lent_count == 0 and _has_earlier_request(
-            tables, tables.ports[port], deadline_ns
-        ):
+        link = tables.ports[port]
+        if (is_overbooking or tables.links[link].lent_count == 0) and _has_earlier_request(tables, link, deadline_ns):
             return True
     return False
 

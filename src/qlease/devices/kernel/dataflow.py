@@ -5,8 +5,9 @@ A local operation needs no shared resource, so it is computed as soon as its inp
 
 from typing import Final
 
+from qlease.devices.kernel.events import insert_event, schedule_event
 from qlease.devices.kernel.frames import add_frame_source
-from qlease.devices.kernel.heap import create_node, delete_root, merge_heaps, push_task, schedule_event
+from qlease.devices.kernel.heap import create_node, delete_root, merge_heaps, push_task
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.joins import OPERATION_SPACE, ROW_SPACE, find_join, remove_join
 from qlease.devices.kernel.routes import create_attempt
@@ -80,7 +81,7 @@ def release_leased_rows(tables: Tables, run: int, time_ns: int) -> None:
         waiting = nodes[record.unleased].argument
         record.unleased = delete_root(tables, record.unleased)
         nodes[waiting].key = max(nodes[waiting].key, time_ns, counters.now_ns)
-        counters.events = merge_heaps(nodes, counters.events, waiting)
+        insert_event(tables, waiting)
 
 
 @jit

@@ -7,7 +7,8 @@ tells `ORDERED` from `BORN`: it learns of a birth, and of a returned credit, fro
 import math
 from typing import Final
 
-from qlease.devices.kernel.heap import delete_obsolete_roots, merge_heaps, remove_root, schedule_event
+from qlease.devices.kernel.events import schedule_event
+from qlease.devices.kernel.heap import delete_obsolete_roots, merge_heaps, remove_root
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.loans import announce_period, charge_generation, compute_rested_ns, skip_lent_attempt
 from qlease.devices.kernel.slot_loans import compute_slot_start_ns, has_slots_for_birth

@@ -7,6 +7,7 @@ from typing import Final
 import numpy as np
 
 from qlease.devices.kernel import tables as records
+from qlease.devices.kernel.events import WHEEL_LENGTH
 from qlease.devices.kernel.tables import NEVER_NS, Records, Tables
 from qlease.model.settings import Settings
 from qlease.model.slots import compute_backlog_limit, compute_booking_limit, compute_credit_limit, compute_slot_share
@@ -49,6 +50,7 @@ def configure_links(tables: Tables, testbed: Testbed, settings: Settings) -> Non
     """Fill the tables and the counters that only a controller has."""
     tables.links, tables.generators = _build_links(testbed, settings), _build_generators(testbed)
     tables.credits = np.zeros((len(testbed.links), tables.links["credit_limit"].max(initial=1)), np.int64)
+    tables.wheel = np.zeros(WHEEL_LENGTH, np.int64)
     tables.ports = np.array([link for neighbors in testbed.neighbors for link in neighbors.values()], np.int64)
     counters = tables.counters[0]
     counters.max_age_ns = max_age_ns = min(compute_max_age_ns(testbed), _MAX_DURATION_NS)

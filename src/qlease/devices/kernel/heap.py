@@ -91,15 +91,6 @@ def delete_obsolete_roots(tables: Tables, heap: int) -> int:
 
 
 @jit
-def schedule_event(tables: Tables, time_ns: int, kind: int, owner: int, argument: int) -> int:
-    """Return the node of an event at `time_ns`, or at the present time if that is later."""
-    counters = tables.counters[0]
-    index = create_node(tables, max(time_ns, counters.now_ns), kind, owner, argument)
-    counters.events = merge_heaps(tables.nodes, counters.events, index)
-    return index
-
-
-@jit
 def push_task(tables: Tables, time_ns: int, kind: int, owner: int, argument: int) -> int:
     """Return the node of a task, which runs before the next event whatever `time_ns` is."""
     counters = tables.counters[0]

@@ -6,8 +6,9 @@ cycle. `try-release` aborts and backs off. After its longest backoff it does as 
 
 from typing import Final
 
+from qlease.devices.kernel.events import schedule_event
 from qlease.devices.kernel.generation import draw_uniform
-from qlease.devices.kernel.heap import delete_root, insert_node, is_obsolete, schedule_event
+from qlease.devices.kernel.heap import delete_root, insert_node, is_obsolete
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.links import add_waiter, find_first_waiter
 from qlease.devices.kernel.routes import book_link, count_claimed_slots, fail_attempt, schedule_orders, serve_queue

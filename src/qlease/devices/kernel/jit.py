@@ -28,16 +28,18 @@ _CONSTANT_MODULES = (
     "protocol/report_codec.py",
 )
 CACHE_DIRECTORY = _get_cache_directory()
+# Without the exception for a division by zero, no function can fail, so no call needs a check.
+_OPTIONS = {"_nrt": False, "no_cfunc_wrapper": True, "error_model": "numpy"}
 
 
 def jit(function: Function) -> Function:
     """For a function that only other compiled ones call. Reference counts would cost more than most of them do."""
-    return cast(Function, register_jitable(_nrt=False, no_cfunc_wrapper=True)(function))
+    return cast(Function, register_jitable(**_OPTIONS)(function))
 
 
 def jit_entry_point(function: Function) -> Function:
     """For a function that Python calls. Without a writable cache directory, every process compiles it."""
-    dispatcher = numba.njit(function, _nrt=False, no_cfunc_wrapper=True)
+    dispatcher = numba.njit(function, **_OPTIONS)
     if not numba.config.DISABLE_JIT:
         configured, numba.config.CACHE_DIR = numba.config.CACHE_DIR, str(CACHE_DIRECTORY)
         try:

@@ -5,8 +5,9 @@ A spare takes only a slot that is its link's share of both ends, and never the l
 
 from typing import Final
 
+from qlease.devices.kernel.events import schedule_event
 from qlease.devices.kernel.generation import append_herald
-from qlease.devices.kernel.heap import delete_obsolete_roots, insert_node, merge_heaps, remove_root, schedule_event
+from qlease.devices.kernel.heap import delete_obsolete_roots, insert_node, merge_heaps, remove_root
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.links import order_pair
 from qlease.devices.kernel.routes import create_attempt, free_attempt, reset_attempt, reset_hop

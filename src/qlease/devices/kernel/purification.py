@@ -6,9 +6,9 @@ of both inputs, and only that hop starts again. The last round's output counts a
 
 from typing import Final
 
+from qlease.devices.kernel.events import schedule_event
 from qlease.devices.kernel.fidelity import decay_state, get_input, get_state, purify_states, set_state
 from qlease.devices.kernel.generation import append_herald, draw_uniform, fault_run
-from qlease.devices.kernel.heap import schedule_event
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.links import close_order, order_pair
 from qlease.devices.kernel.routes import get_queue

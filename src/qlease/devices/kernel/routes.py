@@ -2,8 +2,8 @@
 
 from typing import Final
 
+from qlease.devices.kernel.events import schedule_event
 from qlease.devices.kernel.fidelity import reset_inputs
-from qlease.devices.kernel.heap import schedule_event
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.tables import (
     ABORT,

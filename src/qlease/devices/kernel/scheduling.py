@@ -2,16 +2,9 @@
 
 from qlease.devices.kernel import attempts, booking, dataflow, generation, hop_claims, links, pools, routes
 from qlease.devices.kernel import tables as kinds
+from qlease.devices.kernel.events import find_next_event, remove_event, schedule_event
 from qlease.devices.kernel.frames import add_frame_source, follow_frame_edges
-from qlease.devices.kernel.heap import (
-    delete_obsolete_roots,
-    free_node,
-    is_obsolete,
-    pop_task,
-    push_task,
-    remove_root,
-    schedule_event,
-)
+from qlease.devices.kernel.heap import free_node, is_obsolete, pop_task, push_task
 from qlease.devices.kernel.jit import jit, jit_entry_point
 from qlease.devices.kernel.slot_loans import share_unclaimed_slots
 from qlease.devices.kernel.space import has_headroom
@@ -23,18 +16,16 @@ def run_events(tables: Tables, max_count: int) -> int:
     """Run up to `max_count` tasks and events within the horizon, while there is space. Return the time of the next."""
     counters, nodes = tables.counters[0], tables.nodes
     while True:
-        counters.events = delete_obsolete_roots(tables, counters.events)
-        next_ns: int = (
-            counters.now_ns if counters.tasks else nodes[counters.events].key if counters.events else NEVER_NS
-        )
+        index = counters.tasks or find_next_event(tables)
+        next_ns: int = counters.now_ns if counters.tasks else nodes[index].key if index else NEVER_NS
         if next_ns > counters.horizon_ns or max_count == 0 or counters.fault_count or not has_headroom(tables):
             return next_ns
         max_count -= 1
         if counters.tasks:
-            index = pop_task(tables)
+            pop_task(tables)
         else:
-            index, counters.now_ns = counters.events, next_ns
-            counters.events = remove_root(nodes, index)
+            counters.now_ns = next_ns
+            remove_event(tables, index)
         free_node(tables, index)
         if not is_obsolete(tables, index):
             _dispatch_node(tables, index)
@@ -143,7 +134,7 @@ def convert_input_time(tables: Tables, time_ns: int) -> int:
     """Return the kernel time at which an input takes effect. An idle kernel moves there at once."""
     counters = tables.counters[0]
     time_ns = int(max(counters.now_ns, time_ns - counters.pause_ns))
-    if not (counters.tasks or counters.events):
+    if not (counters.tasks or find_next_event(tables)):
         counters.now_ns = time_ns
     return time_ns
 

@@ -66,11 +66,13 @@ NODE: Final = _define_record("key child sibling kind owner version argument exec
 # The inputs that one operation or frame node has had so far.
 JOIN: Final = _define_record("key time_ns signal_ns", "missing_count value argument")
 # `commit_ns` is the declared time for which a coordinator holds a reservation of pool pairs, or -1 without pools.
+# `Tables.wheel` has `wheel_count` events, of which none is before `wheel_bucket`.
 COUNTERS: Final = _define_record(
     "now_ns horizon_ns pause_ns max_age_ns max_slack_ns overdue_ns time_slice_ns commit_ns protocol headroom "
-    "is_tracing events tasks free_node free_node_count free_attempt free_attempt_count free_step free_step_count "
+    "is_tracing tasks free_node free_node_count free_attempt free_attempt_count free_step free_step_count "
     "join_count random_index fault_count claim_count herald_count step_count local_count slot_count message_count "
-    "bucket_shift short_hold_ns max_period_ns first_known_bucket known_bucket_limit is_backbone period_count"
+    "bucket_shift short_hold_ns max_period_ns first_known_bucket known_bucket_limit is_backbone period_count "
+    "distant_events wheel_bucket wheel_count"
 )
 
 # One operation of one part. `kind` is as in `PartGraph`. An edge leads `step` executions ahead, and `is_signal` if it
@@ -193,6 +195,7 @@ _ITEM_TYPES: Final[dict[str, np.dtype[Any]]] = {
     "processors": PROCESSOR,
     "links": LINK,
     "generators": GENERATOR,
+    "wheel": np.dtype(np.int64),
     "ports": np.dtype(np.int64),
     "attempts": ATTEMPT,
     "randoms": np.dtype(np.float64),
@@ -237,6 +240,7 @@ class Tables(ArrayTable, layout={name: (dtype, 1) for name, dtype in _ITEM_TYPES
     generators: Records
     credits: Records
     slot_use: Records
+    wheel: Records
     ports: Records
     attempts: Records
     hops: Records

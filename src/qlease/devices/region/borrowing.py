@@ -11,6 +11,7 @@ from qlease.devices.kernel.tables import NEVER_NS
 from qlease.devices.messages import BackbonePart, ChannelMessage, LinkShares
 from qlease.devices.region.control import Controller
 from qlease.devices.region.grouping import NO_ROWS, pack_groups, select_rows
+from qlease.protocol.compression import compress_bytes
 from qlease.protocol.reports import RunPlan
 
 
@@ -72,7 +73,7 @@ class BackboneController(Controller[BackboneScheduler]):
         for region, runs in sorted(self._region_runs.items()):
             step_block, local_block, slot_block, period_block = (groups.get(region, NO_ROWS) for groups in blocks)
             fields = (step_block, local_block, slot_block, period_block, announced_ns, sorted(runs), first_bucket)
-            region_use = slot_use.take(self._region_processors[region], axis=0).tobytes()
+            region_use = compress_bytes(slot_use.take(self._region_processors[region], axis=0).tobytes())
             self._send_part(region, BackbonePart(real_ns, clock_ns, *fields, region_use))
             if not runs:
                 del self._region_runs[region]

@@ -19,6 +19,7 @@ from qlease.devices.region.control import Controller
 from qlease.devices.region.grouping import select_rows
 from qlease.model.slots import count_backbone_slots
 from qlease.model.time_units import MILLISECOND
+from qlease.protocol.compression import decompress_frame
 from qlease.protocol.reports import RunPlan
 from qlease.protocol.row_blocks import unpack_row_block
 
@@ -107,7 +108,7 @@ class RegionalController(Controller[RegionScheduler]):
         schedule = Schedule(np.zeros(0, tables.HERALD_ROW), **rows)
         if len(schedule.periods):
             self.scheduler.add_periods(schedule.periods)
-        slot_use = np.frombuffer(part.slot_use, np.int16).reshape(len(self._processors), -1)
+        slot_use = np.frombuffer(decompress_frame(part.slot_use), np.int16).reshape(len(self._processors), -1)
         self.scheduler.add_slot_use(self._processors, part.first_bucket, slot_use)
         if self._host.is_tracing:
             processors = [*+self._borrower_counts, *self._return_times_ns]
