@@ -48,6 +48,11 @@ The scheduler alone, with recorded plans for 3 s of declared time. The variants 
 | **A timing wheel of heaps** | **4.2; 3.9** | **11.3; 11.4** |
 | 21 small functions always inlined. Not kept: it compiled for 51 s instead of 43 | 3.9; 3.9 | 10.6; 11.1 |
 
+## On one machine
+
+`role_costs.py adjacent --rate 14` on 4 cores, with 5 coordinators, 1 shard, 2 workers, fsync on and `time_scale` 1, at 20,000 operations/s. In alternating runs the workers took 27.6, 28.7 and 28.8 us per operation
+before, and 22.9, 22.8 and 23.9 after. That includes the compression of the relays' batches, which came in between. The simulator's peaks were 83,736 and 84,259/s for `adjacent`, and 58,786 and 57,883 for `mixed`, in one run each.
+
 ## Stalls
 
 An executor cannot pause a step that has left: its pair expires in real time. So only the lead covers a stall, and a busy controller runs at its least lead, which was half of the lookahead. That is now the lookahead less 80 ms,
