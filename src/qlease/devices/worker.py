@@ -185,7 +185,7 @@ class Worker:
             occupied_slots=scheduler.count_occupied_slots() if scheduler else {},
             sent_frame_count=sum(sender.sent_frame_count for sender in senders),
             peer_round_trips_ns={peer: channel.latency.round_trip_ns for peer, channel in channels.items()},
-            busy_runs=scheduler.list_busy_runs(self._clock.real_ns) if scheduler else [],
+            busy_runs=self._controller.list_busy_runs() if self._controller else [],
             relay_loss_count=self._relay.losses.count_losses(),
         )
 

@@ -400,7 +400,7 @@ class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
     `unreachable_workers` are neighbors that it has not heard from, and itself if no relay answers it.
     `link_herald_counts` and `occupied_slots` are keyed by device index. Bucket i of `added_latency_counts` counts
     corrections whose latency exceeded the declared path delay by at most `LATENCY_BUCKETS_MS[i]`.
-    `peer_round_trips_ns` is keyed by neighboring worker. `busy_runs` have a delay, gate or measurement in progress.
+    `peer_round_trips_ns` is keyed by neighboring worker. `busy_runs` wait for a local operation or a `StartGate`.
     `relay_loss_count` is how often a ping has recently been lost on its best path to a relay.
     """
 

@@ -266,6 +266,7 @@ class RunPlan(msgspec.Struct, array_like=True):
     pair_noise: PairNoise | None = None
     # The pair lifetime of the program's version of the testbed, which an update may have exceeded.
     lifetime_ns: int | None = None
+    has_deadline: bool = False
 
 
 class Lease(msgspec.Struct, array_like=True, gc=False):

@@ -17,6 +17,7 @@ from qlease.devices.messages import BackbonePart, ChannelMessage, RunReady, Sche
 from qlease.devices.region import tracing
 from qlease.devices.region.grouping import NO_ROWS, pack_groups, select_rows
 from qlease.devices.region.reporting import report_heralds
+from qlease.devices.region.start_gate import StartGate
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.reports import ReadyReport, RunPlan
 
@@ -71,6 +72,13 @@ class Controller(Generic[SchedulerT]):
         # In their order, the waiting runs that are ready.
         self._startable: dict[int, None] = {}
         self._started: set[int] = set()
+        is_backbone = worker == host.layout.controller and bool(host.layout.regional_controllers)
+        self._gate = StartGate(host.events.real_ns) if is_backbone else None
+        self._held_runs = self._gate.held_runs if self._gate else {}
+
+    def list_busy_runs(self) -> list[int]:
+        """Return the runs that are right to have no new result."""
+        return [*self.scheduler.list_busy_runs(self._events.real_ns), *self._held_runs]
 
     def take_load(self) -> tuple[int, int]:
         """Return the number of heralds since the last call, and for how long the testbed has paused."""
@@ -91,7 +99,7 @@ class Controller(Generic[SchedulerT]):
             self._queue_if_ready(self._host.runs[message.run])
 
     def resume_runs(self) -> None:
-        for number in list(self._waiting):
+        for number in [number for number in self._waiting if number not in self._held_runs]:
             self._queue_if_ready(self._host.runs[number])
 
     def apply_lease(self, run: Run) -> None:
@@ -101,6 +109,7 @@ class Controller(Generic[SchedulerT]):
     def stop_run(self, run: int) -> None:
         del self._children[run]
         self._startable.pop(run, None)
+        self._held_runs.pop(run, None)
         self._waiting.pop(run, None)
         if run in self._started:
             self._started.remove(run)
@@ -112,11 +121,15 @@ class Controller(Generic[SchedulerT]):
             if number in self._waiting:
                 self._waiting[number].missing_workers.add(worker)
                 self._startable.pop(number, None)
+                self._held_runs.pop(number, None)
             else:
                 self._host.fault_run(self._host.runs[number])
 
     def run_timers(self) -> None:
         """The worker calls this periodically."""
+        if self._gate:
+            started_count = len(self._started) + len(self._startable)
+            self._startable |= dict.fromkeys(self._gate.release_runs(started_count, self._events.real_ns))
 
     def get_next_due_ns(self) -> int:
         """Return the network time of the next turn."""
@@ -130,6 +143,8 @@ class Controller(Generic[SchedulerT]):
 
     def record_turn(self, busy_ns: int) -> None:
         """Take the duration of a turn of the worker that has just ended."""
+        if self._gate:
+            self._gate.busy_ns += busy_ns
         self._idle_until_ns = max(self._idle_until_ns, self._events.real_ns) + round(
             busy_ns * (1 / MAX_BUSY_FRACTION - 1)
         )
@@ -149,7 +164,9 @@ class Controller(Generic[SchedulerT]):
         if self._pacing.row_cost_ns:
             # An executor takes a part as a whole, so a long one would delay its first steps.
             horizon_ns = min(horizon_ns, max(earliest_ns, self.scheduler.next_event_ns) + self._pacing.tick_ns)
-        self._pause_ns += self.scheduler.advance(earliest_ns, horizon_ns, MAX_EVENTS_PER_TURN)
+        self._pause_ns += (pause_ns := self.scheduler.advance(earliest_ns, horizon_ns, MAX_EVENTS_PER_TURN))
+        if self._gate:
+            self._gate.pause_ns += pause_ns
         schedule = self.scheduler.take_schedule()
         self._herald_count += len(schedule.heralds)
         self._report_heralds(schedule.heralds)
@@ -185,7 +202,10 @@ class Controller(Generic[SchedulerT]):
         return self._pacing.lookahead_ns if run.epoch else self._pacing.pause_lead_ns
 
     def _queue_if_ready(self, run: Run) -> None:
-        if not self._waiting[run.number].missing_workers and self._is_leased(run.session.expires_ns):
+        waiting = self._waiting[run.number]
+        if waiting.missing_workers or run.number in self._startable or not self._is_leased(run.session.expires_ns):
+            return
+        if not (self._gate and self._gate.try_hold(run, waiting.plan, len(self._started) + len(self._startable))):
             self._startable[run.number] = None
 
     def _start_runs(self) -> None:

@@ -116,4 +116,5 @@ class PlanBuilder:
             options=compiled.demand.options,
             pair_noise=compiled.demand.pair_noise,
             lifetime_ns=min(program.history.testbed.lifetime_ns, _MAX_LIFETIME_NS),
+            has_deadline=compiled.demand.deadline_s is not None,
         )
