@@ -245,3 +245,8 @@ def test_dashboards_that_open_together_fill_few_indexes_at_a_time(cluster):
     gateway.backend.call = count_open_listings
     listings = run_tasks(cluster, [gateway.find_programs(ListPrograms(f"user-{rank}", LIMIT)) for rank in range(60)])
     assert listings[-1] == [] and max(open_counts) == 2 * program_index.MAX_CONCURRENT_FILL_COUNT
+
+
+def test_refill_without_a_stale_shard_asks_none(cluster):
+    gateway = get_gateway(cluster)
+    assert run_tasks(cluster, [gateway.lister.ask_shards({}, list[ProgramStatus], allows_partial=True)]) == [{}]

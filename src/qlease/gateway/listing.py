@@ -61,6 +61,8 @@ class ProgramLister:
         self, requests: Mapping[int, object], response_type: Any, allows_partial: bool
     ) -> dict[int, Any]:
         """Return the response of each shard that answers. A slow shard that has a leader gets the whole timeout."""
+        if not requests:
+            return {}
         groups = self._backend.shard_replicas
         tasks = {
             shard: asyncio.create_task(self._backend.call(groups[shard], request, response_type))
