@@ -38,6 +38,22 @@ At 22.9 s the catalog moved the backbone, which was alive. The log gave no reaso
 
 [Where the time goes](where-the-time-goes.md#before-the-changes-to-the-backbone) has its tables and both causes.
 
+## A full backbone
+
+With bounded queries and cheaper controllers, `--scale 0.8` made 308,386/s for a minute, and every accepted program completed. At 1.03 goodput reached 375,000/s and then fell.
+The backbone's host was 89% busy, its receipts came 250 ms late, which I take for TCP's retransmission of dropped packets, and the shards revoked its runs again and again.
+With 330 crossing programs and no other load it stayed so, also on a spare: each rollback started all of them at once, at the links' full rate.
+
+| Option | Goodput at 1.03, one run each | Rollbacks | Pairs consumed |
+|---|---|---|---|
+| Every crossing run starts at once | 314,912 for 45 s, and 260,000 at worst | 5,342 | 88.9% |
+| **The backbone limits its started runs by its own load** | **334,691 for 65 s, and 292,000 at worst** | **1,002** | **96.5%** |
+| A lower share of the backbone's core | Not built. It would pause all regions | | |
+| Smaller shares of the links | Not built. Pairs would wait longer and expire | | |
+| A limit in the schedulers | Not built. It is the better place, because held runs still count as running there | | |
+
+The second run also had the [limit on a predicted backlog](executor-overload.md), without which one stall of an executor could stop a region for 16 s. I did not measure the two apart.
+
 ## Questions for real hosts
 
-1. On 400 hosts: with bounded queries and cheaper controllers, do the crossing programs keep up, and which role fills first? One machine cannot run 400 busy processes, and the model has no hypervisor.
+1. On 400 hosts: does a load that the backbone sustains last ten minutes, and what do power failures and a partition cost? One machine cannot run 400 busy processes, and the model has no hypervisor.
