@@ -36,7 +36,7 @@ REGIONAL_SNAPSHOT_INTERVAL_BYTES: Final = 8 << 20
 # journal/load-shedding.md.
 PROGRAMS_PER_CORE: Final = 8
 # The same if workers outnumber the cores.
-PROGRAMS_PER_CROWDED_CORE: Final = 0.5
+PROGRAMS_PER_OVERSUBSCRIBED_CORE: Final = 0.5
 # On this many cores or fewer, the running limit does not rise while they are saturated. On more, the larger batches of
 # more programs are needed for the peak goodput.
 MAX_SATURATION_CORE_COUNT: Final = 6
@@ -176,7 +176,7 @@ def estimate_running_limit(config: ClusterConfig) -> int | None:
     if not config.is_local:
         return config.initial_running_limit
     core_count = count_usable_cores()
-    per_core = PROGRAMS_PER_CROWDED_CORE if config.layout.worker_count > core_count else PROGRAMS_PER_CORE
+    per_core = PROGRAMS_PER_OVERSUBSCRIBED_CORE if config.layout.worker_count > core_count else PROGRAMS_PER_CORE
     return math.ceil(per_core * max(core_count - 1, 1) * config.layout.testbed.time_scale)
 
 

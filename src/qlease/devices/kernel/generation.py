@@ -10,7 +10,7 @@ from typing import Final
 from qlease.devices.kernel.events import schedule_event
 from qlease.devices.kernel.heap import delete_obsolete_roots, merge_heaps, remove_root
 from qlease.devices.kernel.jit import jit
-from qlease.devices.kernel.loans import announce_period, charge_generation, compute_rested_ns, skip_lent_attempt
+from qlease.devices.kernel.loans import announce_period, charge_generation, compute_earliest_start_ns, skip_lent_attempt
 from qlease.devices.kernel.slot_loans import compute_slot_start_ns, has_slots_for_birth
 from qlease.devices.kernel.tables import BIRTH, BORN, HERALD, NEVER_NS, ORDERED, Record, Tables
 from qlease.protocol.report_codec import PENDING_INPUT, RowKind
@@ -156,7 +156,7 @@ def _find_request(tables: Tables, heap: int, latest_ns: int) -> tuple[int, int]:
 def _start_generation(tables: Tables, index: int) -> None:
     generator = tables.generators[index]
     arrival_ns = tables.credits[index, generator.first_credit % tables.credits.shape[1]]
-    generator.start_ns = compute_rested_ns(tables, index, max(arrival_ns, generator.birth_ns))
+    generator.start_ns = compute_earliest_start_ns(tables, index, max(arrival_ns, generator.birth_ns))
     failure_count = math.log(1 - draw_uniform(tables)) / generator.log_failure
     duration_ns = int(min(math.floor(failure_count + 1) * float(generator.period_ns), float(NEVER_NS >> 2)))
     generator.end_ns = generator.start_ns + duration_ns

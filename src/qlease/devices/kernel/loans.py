@@ -8,9 +8,9 @@ from typing import Final
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.tables import Tables
 
-# A rest of the backbone lasts at least this many attempt periods, because the region can use only whole ones.
-MIN_REST_PERIOD_COUNT: Final = 4
-# The backbone may lead its share by a pair lifetime, so that a route's links rest between its attempts. A long lifetime
+# The backbone idles for at least this many attempt periods, because the region can use only whole ones.
+MIN_IDLE_PERIOD_COUNT: Final = 4
+# The backbone may lead its share by a pair lifetime, so that a route's links idle between its attempts. A long lifetime
 # would starve the region, so the lead is at most this many mean generation times.
 MAX_LEAD_GENERATION_COUNT: Final = 24
 
@@ -30,17 +30,19 @@ def charge_generation(tables: Tables, link: int) -> None:
     generator = tables.generators[link]
     used_ns = tables.counters[0].now_ns - generator.start_ns
     if used_ns > 0:
-        generator.repaid_ns = max(generator.repaid_ns, generator.start_ns) + int(used_ns / generator.share)
+        generator.virtual_finish_ns = max(generator.virtual_finish_ns, generator.start_ns) + int(
+            used_ns / generator.share
+        )
 
 
 @jit
-def compute_rested_ns(tables: Tables, link: int, time_ns: int) -> int:
+def compute_earliest_start_ns(tables: Tables, link: int, time_ns: int) -> int:
     """On the backbone: return when it may generate from `time_ns` on."""
     generator = tables.generators[link]
     lead_ns = min(tables.counters[0].max_age_ns, MAX_LEAD_GENERATION_COUNT * tables.links[link].generation_ns)
-    rested_ns = generator.repaid_ns - lead_ns
+    earliest_ns = generator.virtual_finish_ns - lead_ns
     return int(
-        max(rested_ns, time_ns + MIN_REST_PERIOD_COUNT * generator.period_ns) if rested_ns > time_ns else time_ns
+        max(earliest_ns, time_ns + MIN_IDLE_PERIOD_COUNT * generator.period_ns) if earliest_ns > time_ns else time_ns
     )
 
 

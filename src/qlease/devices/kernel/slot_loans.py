@@ -5,7 +5,7 @@ if it were alone, but an attempt counts only if one was really free. A half that
 own half of the slots. Any other is gone within `short_hold_ns`, for which the backbone's use is known.
 
 Every slot that is freed during an attempt counts as taken, so a slow link beside a fast one would never get its own.
-Such a processor `is_divided`: the region gives up the backbone's slots, and `free_count` is negative until it has.
+Such a processor `is_divided`: the region releases the backbone's slots, and `free_count` is negative until it has.
 """
 
 from typing import Final

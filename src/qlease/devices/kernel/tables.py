@@ -123,11 +123,11 @@ LINK: Final = _define_record(
 )
 # What only a link's generator knows. It has `request_count` orders without a pair, and `credit_count` slots.
 # It generates from `start_ns` to `end_ns`. In a region, its `lent_periods` are from `next_period` to `period_limit`.
-# The backbone may generate for a `share` of the time, which covers its past generations by `repaid_ns`.
+# The backbone may generate for a `share` of the time, which covers its past generations by `virtual_finish_ns`.
 # The `freed_count` fields are the slots that each shared end has freed during the attempt that ends at `end_ns`.
 GENERATOR: Final = _define_record(
     "period_ns request_count first_credit credit_count version start_ns end_ns birth_ns herald_count next_period "
-    "period_limit repaid_ns first_freed_count second_freed_count",
+    "period_limit virtual_finish_ns first_freed_count second_freed_count",
     float64="log_failure loss_probability share",
 )
 # One try of a remote operation. `version` changes with each try, and `operation_version` with each operation.

@@ -1,7 +1,7 @@
 """Shares a gateway's compiler processes between users by fair queueing.
 
 The cost of a compilation is unknown beforehand, since a few bytes can describe a long loop. One that outlasts
-`compile_slice_s` therefore gives up its slot and continues in the background, and the pool grows by a process.
+`compile_slice_s` therefore releases its slot and continues in the background, and the pool grows by a process.
 The slice counts CPU time, because on a saturated host every compilation is slow, and more processes would only take
 the cores from the other roles. While the compilers are *starved* like that, the users who keep sending large bodies
 share one slot, so the others find a free one and compete with few processes. See journal/gateway-compile-queue.md.
