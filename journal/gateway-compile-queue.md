@@ -91,3 +91,6 @@ There were two causes, and I had expected only the first.
 A lower priority for the flood gained nothing, because the other half of the burst comes from users without a backlog.
 The held limit has a price: once arrivals have stopped, a backlog drains at about 27,000/s, where 225 running programs gave 30,000 to 40,000. So it applies only up to six cores.
 With [fewer log entries](idle-wait.md#cpu-time), the whole experiment then gave a slowdown of 1.62, and 96% of a peak of 25,032/s.
+
+A second run gave 1.46, but its control passed too, at 1.85: it lifted the limits of the queue, and kept the running limit that now protects light users.
+The control therefore also sets `adaptive_running_limit=false`, and then gave 7.47.

@@ -99,3 +99,8 @@ def test_saturated_cores_hold_the_initial_limit_only_while_they_delay_commits(co
         controller, lambda count: build_sample(count, commit_ms=commit_ms)._replace(are_cores_saturated=True)
     )
     assert counts[-1] == 24 if is_held else counts[-1] > 200
+
+
+def test_fixed_limit_ignores_the_initial_one_and_overload():
+    controller = ConcurrencyController(build_network(adaptive_running_limit=False).model, 24)
+    assert set(run_overloaded_hosts(controller, lambda count: build_sample(count, commit_ms=2000))) == {400}

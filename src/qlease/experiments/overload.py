@@ -37,7 +37,12 @@ MAX_SLOWDOWN: Final = 2.0
 MAX_RECOVERED_SLOWDOWN: Final = 1.25
 DEADLINE_RUN_S: Final = 30.0
 DEADLINE_LOAD_SHARE: Final = 0.8
-UNLIMITED_SETTINGS: Final = {"max_running_programs": 100_000, "max_queued_programs": 100_000, "max_backlog_s": 1e6}
+UNLIMITED_SETTINGS: Final = {
+    "max_running_programs": 100_000,
+    "adaptive_running_limit": False,
+    "max_queued_programs": 100_000,
+    "max_backlog_s": 1e6,
+}
 
 _GOODPUT: Final = "remote_operations"
 

@@ -74,6 +74,8 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     placement: str = "load-aware"
     # The programs that may run at once. Slow hosts lower the effective limit.
     max_running_programs: Annotated[int, Meta(ge=1)] = 400
+    # Whether slow hosts lower that limit. Without, an overload slows every program instead of filling the queue.
+    adaptive_running_limit: bool = True
     # The accepted programs that may wait for a placement.
     max_queued_programs: Annotated[int, Meta(ge=0)] = 200
     # The share of late corrections above which fewer programs run, if workers lag as well.

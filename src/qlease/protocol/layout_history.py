@@ -31,6 +31,7 @@ MUTABLE_SETTINGS: Final = frozenset(
         "calendar_slack",
         "placement",
         "max_running_programs",
+        "adaptive_running_limit",
         "max_queued_programs",
         "max_late_share",
         "max_backlog_s",

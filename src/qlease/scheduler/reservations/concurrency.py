@@ -89,7 +89,8 @@ class ConcurrencyController:
         settings, scale = model.settings, model.testbed.scale_host_duration
         self.should_shed = False
         self._max_limit = settings.max_running_programs
-        self._initial_limit = min(initial_limit or self._max_limit, self._max_limit)
+        self._is_adaptive = settings.adaptive_running_limit
+        self._initial_limit = min((self._is_adaptive and initial_limit) or self._max_limit, self._max_limit)
         self._limit = float(self._initial_limit)
         self._max_late_share = settings.max_late_share
         self._normal_lag_ns, self._saturated_lag_ns = scale(_NORMAL_LAG_NS), scale(_SATURATED_LAG_NS)
@@ -117,7 +118,7 @@ class ConcurrencyController:
         self._count_since_shedding = 1 if self.should_shed else self._count_since_shedding + 1
         self.should_shed = False
         self._count_since_decrease += 1
-        if self._count_since_decrease <= _SETTLING_SAMPLE_COUNT:
+        if not self._is_adaptive or self._count_since_decrease <= _SETTLING_SAMPLE_COUNT:
             return
         level = self._classify_sample(sample)
         if level in (_Level.LIGHT, _Level.BUSY):
