@@ -54,6 +54,11 @@ With 330 crossing programs and no other load it stayed so, also on a spare: each
 
 The second run also had the [limit on a predicted backlog](executor-overload.md), without which one stall of an executor could stop a region for 16 s. I did not measure the two apart.
 
+## Held runs blocked the regions
+
+Goodput still fell while the queues filled, and at `--scale 0.75` they began to fill after two minutes, with 1,700 programs running of 4,267 allowed. The refusals named saturated links.
+A region counts 229 running programs as saturation, and a held crossing program counted in each of its regions. Beyond a fifth of that count, crossing programs now count only against each other.
+
 ## Questions for real hosts
 
 1. On 400 hosts: does a load that the backbone sustains last ten minutes, and what do power failures and a partition cost? One machine cannot run 400 busy processes, and the model has no hypervisor.

@@ -15,6 +15,8 @@ MIN_PROGRAM_COUNT = 32
 SATURATED_UTILIZATION = 1.25
 # This share of the running programs, in the order of their ranks, is light. That many may start beyond saturation.
 LIGHT_SHARE = 0.25
+# Programs that span regions may be waiting for the backbone. For any other, only this share of the count is theirs.
+CROSSING_SHARE = 0.2
 # Light programs start until this multiple of the hosts' limit runs. No other starts meanwhile, so the excess is brief.
 LIGHT_LIMIT_FACTOR = 1.5
 # Behind hubs, the same load on the links' usable capacity needs fewer programs. They fill the data qubits of the best
@@ -50,6 +52,7 @@ class Capacity:
         ignores_soft_limits: bool = False,
         is_light: bool = False,
         makes_bookings: bool = False,
+        spans_regions: bool = False,
     ) -> Blocker | None:
         """Return what keeps another program from running, once `starting_count` more have started."""
         count = self._table.running_count + starting_count
@@ -61,7 +64,10 @@ class Capacity:
         if count >= self.running_limit * (LIGHT_LIMIT_FACTOR if is_light else 1):
             message = f"the hosts' CPU time limits the cluster to {self.running_limit} running programs"
             return Blocker("worker CPU", message)
-        if self._is_saturated(count - (is_light and not makes_bookings) * round(LIGHT_SHARE * self._saturating_count)):
+        ignored_count = (is_light and not makes_bookings) * round(LIGHT_SHARE * self._saturating_count)
+        if not spans_regions:
+            ignored_count += max(self._table.crossing_count - round(CROSSING_SHARE * self._saturating_count), 0)
+        if self._is_saturated(count - ignored_count):
             return Blocker("link", f"{count} running programs saturate the links")
         return None
 

@@ -353,10 +353,15 @@ class Dispatcher:
     ) -> Blocker | None:
         """Bookings precede every one-hop request, so a light program with any waits for saturated links too."""
         check, is_interactive = self.capacity.check_running_count, self.is_interactive(program)
-        blocker = check(starting_count, ignores_soft_limits=is_interactive)
+        blocker = check(starting_count, ignores_soft_limits=is_interactive, spans_regions=footprint.spans_regions)
         if blocker is None or blocker.resource == "queue" or not self._is_light(program):
             return blocker
-        return check(starting_count, is_light=True, makes_bookings=footprint.makes_bookings)
+        return check(
+            starting_count,
+            is_light=True,
+            makes_bookings=footprint.makes_bookings,
+            spans_regions=footprint.spans_regions,
+        )
 
     def _is_light(self, program: ScheduledProgram) -> bool:
         return self.shares.is_light(self.shares.compute_start_rank_s(program))

@@ -19,6 +19,7 @@ SHORT_DURATION_S = 0.1
 class ProgramTable:
     """`running_load` sums the running programs, and `light_load` those of them that are light.
 
+    `crossing_count` of them span regions.
     Change a program's `state`, `plan` and `remaining_fraction` only through this class. `deadline_revision` counts
     those changes for the programs with deadlines, and `tightening_revision` those that may make one of them urgent.
     """
@@ -29,7 +30,7 @@ class ProgramTable:
         self.light_load = Load(network)
         self.active_counts: Counter[str] = Counter()
         self.running_counts: Counter[str] = Counter()
-        self.deadline_revision = self.tightening_revision = 0
+        self.deadline_revision = self.tightening_revision = self.crossing_count = 0
         self.short_duration_s = SHORT_DURATION_S * network.testbed.spec.time_scale
         self._network = network
         self._mean_utilization: float | None = None
@@ -132,6 +133,7 @@ class ProgramTable:
         assert self._with_deadline.keys() == {p.id for p in programs if p.demand.deadline_s is not None}
         assert self.running_count + self.waiting_count == len(programs)
         assert self.active_counts == Counter(program.user for program in programs)
+        assert self.crossing_count == sum(p.plan.footprint.spans_regions for p in self._running.values() if p.plan)
         assert self.running_counts == Counter(program.user for program in self._running.values())
         assert all(p in p.sequence and p.sequence[0].sequence is p.sequence for p in programs if p.sequence)
         for program in self._running.values():
@@ -171,3 +173,4 @@ class ProgramTable:
             for load in (self.running_load, self.light_load)[: 1 + program.is_light]:
                 load.add_footprint(program.plan.footprint, program.remaining_fraction, sign)
             self._mean_utilization = None
+            self.crossing_count += sign * program.plan.footprint.spans_regions
