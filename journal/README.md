@@ -157,7 +157,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [Benchmark workloads and their bound](benchmark-workloads.md)
 - [Waits, `service`, and a load generator in several processes](service-workload.md)
 - [Reproducing the failures at scale](scale-failures.md)
-- [Measurements for 0.4.0 and 0.5.0](release-measurements.md)
+- [Measurements for the releases](release-measurements.md)
 - [Measuring the peers](peers.md)
 
 ## Independent checks

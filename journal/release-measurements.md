@@ -1,4 +1,53 @@
-# Measurements for 0.4.0 and 0.5.0
+# Measurements for the releases
+
+## Version 0.7.0
+
+Each series ran on a fresh virtual machine with 32 AMD EPYC vCPUs: 5 coordinators, fsync on, `time_scale` 1, `reference`, each version's default layout, and seeds that nothing was tuned on. The old version ran first in each round.
+No checked answer was wrong, and no program failed. [Performance](../docs/performance.md) has the commands, the goodput and the totals.
+
+### Against 0.6.0
+
+Commit e2f3dc14 alternated with 6f884e5, one cluster at a time on 8 cores. 0.6.0 had 1 shard, 4 workers and 68 to 82 processes. Its first round waited 19 vCPU-seconds for the machine's host, and every other round under 0.2.
+Even so, the same version's CPU time varied by up to 48% between two quiet rounds. The ratios by round are 4.1, 1.9 and 2.4 for `adjacent`, 6.1, 3.0 and 5.2 for `mixed`, and 11.9, 7.1 and 9.1 for `pinned`.
+
+| us per remote operation, in the third round | Ledger | Workers | Compilers | Catalog | Samplers | Gateways | Relays |
+|---|---|---|---|---|---|---|---|
+| `adjacent` | 30 | 17 | 12 | 7 | 6 | 4 | 2 |
+| With 0.6.0 | 41 | 95 | 17 | 11 | 8 | 7 | 11 |
+| `mixed` | 33 | 20 | 13 | 9 | 7 | 5 | 3 |
+| With 0.6.0 | 70 | 273 | 26 | 26 | 13 | 15 | 52 |
+| `pinned` | 97 | 75 | 8 | 23 | 8 | 14 | 14 |
+| With 0.6.0 | 273 | 1,542 | 6 | 65 | 19 | 45 | 219 |
+
+0.6.0 limited itself to 40 to 68 running programs on `adjacent` and `mixed`, and rolled back 152, 1 and 0 times on `adjacent`, and 51, 15 and 33 times on `pinned`. This version met all 204 deadlines that it admitted.
+
+**Three quarters of `adjacent` are now outside the workers, and that part fell by only a third.** Its [profile](remaining-cpu-time.md#a-second-look) is flat.
+
+An earlier series, of commit b694a1ab with seeds 701 to 703 and windows of 10 s, ran the three workloads and the small programs at once, on 8 cores each. That slows every core.
+
+| | Remote operations/s | With 0.6.0 | CPU time, us | With 0.6.0 | Rollbacks |
+|---|---|---|---|---|---|
+| `adjacent` | 59,860; 72,250; 74,137 | 24,934; 27,640; 28,075 | 117; 98; 92 | 272; 243; 239 | 38; 0; 0 |
+| `mixed` | 47,664; 50,193; 48,828 | 15,197; 15,605; 15,084 | 144; 119; 120 | 454; 440; 435 | 3; 0; 1 |
+| `pinned` | 8,627; 8,770; 9,198 | 2,167; 2,056; 2,268 | 353; 318; 280 | 2,484; 2,599; 2,314 | 0; 0; 0 |
+
+### Against the first version
+
+Commit 50644336 alternated with 468ff5d. A round ran `adjacent` on all 32 cores, and then `adjacent` and `mixed` at once on 8 cores each. The rates were 70 and 48 programs/s.
+
+```sh
+qlease bench WORKLOAD --rate RATE --seed 811 --burst 200 --duration 22 --warm-up 10 --no-drain --set max_running_programs=200 --set max_queued_programs=20
+```
+
+| | Shards; workers | Rollbacks | Consumed, % | First version: shards; workers | Rollbacks | Consumed, % |
+|---|---|---|---|---|---|---|
+| `adjacent`, 8 cores | 2; 3 | 89; 0; 0 | 98.3 to 99.0 | 1; 3 | 6,838; 2,832; 4,709 | 73 to 83 |
+| `mixed`, 8 cores | 2; 3 | 5; 0; 0 | 98.5 to 98.7 | 1; 3 | 2,421; 2,635; 3,241 | 56 to 75 |
+| `adjacent`, 32 cores | 5; 3 | 0; 0; 0 | 99.2 to 99.3 | 5; 12 | 1,100; 551; 920 | 98 to 99 |
+
+The first version's rounds waited 166, 80 and 28 vCPU-seconds for the host, and this version's 6, 2 and 0, which favors this version. Each version generated its own circuits from the seed.
+
+## Versions 0.4.0 and 0.5.0
 
 Every run behind the published figures of those releases. The machine was an otherwise idle virtual one with 32 AMD EPYC vCPUs: 5 coordinators, fsync on,
 `time_scale` 1, `reference`. Rounds alternated, 0.3.0 (26378e9: 5 shards, 16 workers, 86 processes) first. The bounds of

@@ -61,6 +61,21 @@ In the quietest round the ratios are 2.9, 5.2 and 8.2. **The goal for `adjacent`
 | Graphs at Zstandard's level -1 | Expanding was twice as fast on captured pieces, and no faster in a replica. It added 9% to the leader's bytes |
 | Two clusters on the same cores, to cancel the noise | They caused each other's elections |
 
+## A second look
+
+Before the release I profiled `adjacent` again, at 34,000 operations/s on 4 busy cores with 1 shard, for 95 us per operation in all. The leader took 16 us, its followers 10, the compilers 16, the samplers 11 and the catalog 10.
+
+| Role | Largest parts |
+|---|---|
+| Leader | Joins 30%, of which the scalar loop is a sixth; pages 16%; deltas 9% |
+| Follower | Adopting deltas 40% of its event loop, and expanding graphs 23% |
+| Compiler | The frame 25%, parsing 20%, packing 18%, the critical path 10% |
+| Sampler | Result pages 31%, Stim 29%, checking frames 18% |
+| Catalog's leader | Placement, about half of its steps |
+
+No change that I could name was worth over 2 us. [Compressed deltas and corrections](leader-cost.md#bytes) and [smaller pages](ledger-blocks.md#steps-from-predecessors) even add an estimated 2 us on one machine, for fewer bytes between hosts and on disk.
+The [final ratio](release-measurements.md#against-060) for `adjacent` is 2.4. Reaching 3.5 would take compiled code in the compilers, samplers and leaders, with the memory that the next table names, and more.
+
 ## Not built
 
 | Option | Estimate | Why not |
