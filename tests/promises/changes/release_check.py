@@ -118,7 +118,7 @@ class ReleaseCheck(Campaign):
 class PeakCheck(ReleaseCheck):
     STEPS = ("kill_leader", "pause_leader", "kill_coordinator", "cut_off_coordinator", "kill_leader")
     STEPS += ("kill_executor", "kill_controller", "pause_executor", "cut_off_controller", "kill_two_coordinators")
-    STEPS += ("overload",)
+    STEPS += ("overload", "crossing_programs")
     PROBE_COUNT = 8
 
     def __init__(self, options):
@@ -128,12 +128,12 @@ class PeakCheck(ReleaseCheck):
     def write_inventory(self, path):
         """Each coordinator has one host, and so has each worker and the spare.
 
-        The workers have cores of their own, where their real-time priority preempts no replica.
+        With enough cores the workers have their own, where their real-time priority preempts no replica.
         """
         hosts = list(itertools.islice(self.deployment.unused_hosts, 9))
-        cores = sorted(os.sched_getaffinity(0))
-        worker_cores, coordinator_cores = cores[:WORKER_CORE_COUNT], cores[WORKER_CORE_COUNT:]
-        self.deployment.cores_by_host = dict(zip(hosts, [coordinator_cores] * 5 + [worker_cores] * 4, strict=True))
+        if len(cores := sorted(os.sched_getaffinity(0))) >= 5 * WORKER_CORE_COUNT:
+            host_cores = [cores[WORKER_CORE_COUNT:]] * 5 + [cores[:WORKER_CORE_COUNT]] * 4
+            self.deployment.cores_by_host = dict(zip(hosts, host_cores, strict=True))
         tables = [f'hosts = ["{host}"]\ncores = 4\ncoordinator = {index}' for index, host in enumerate(hosts[:5])]
         tables.append(f"hosts = {json.dumps(hosts[5:])}\ncores = 1")
         path.write_text("".join(f"[[groups]]\n{table}\nmemory_gib = 8\n" for table in tables))
@@ -166,12 +166,14 @@ class PeakCheck(ReleaseCheck):
             self.violations.append(Violation("P6", "bench", workload, str(report["checks"])))
 
     def run_steps(self):
+        has_crossing_programs = "crossing_programs" in self.step_names
+        self.step_names = [name for name in self.step_names if name != "crossing_programs"]
         duration_s = self.options.duration or PEAK_STEP_S * (len(self.step_names) + 1)
         with self.run_benchmark("adjacent", "--rate", self.options.peak_rate, "--duration", duration_s) as report:
             super().run_steps()
         if report["on_time_share"] < MIN_ON_TIME_SHARE:
             self.violations.append(Violation("F3", "bench", "adjacent", f"on_time_share is {report['on_time_share']}"))
-        if not self.options.step:
+        if has_crossing_programs:
             self.run_crossing_programs()
 
     def run_crossing_programs(self):
