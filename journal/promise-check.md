@@ -32,7 +32,7 @@ conditions across processors, and with 3 executions. Each request goes to a rand
 have a timeout of only 20 or 100 ms, and 5% of programs are cancelled. Tests alter a real record,
 and each requires one particular check to reject it.
 
-Not checked: deadlines, deletion and retention, fairness, noisy counts, and old or corrupt disks. A client
+The [seventh check](#seventh-check) has the present list. The first did not check deadlines, deletion and retention, fairness, noisy counts, and old or corrupt disks. A client
 also cannot see a pair that the ledger never heard of; only the audit's traces can.
 
 ## Runs
@@ -420,4 +420,82 @@ Not checked: the catalog's replicas by the audit, old, corrupt or full disks, wr
 
 ## Seventh check
 
-For 0.7.0. `python -m tests.promises.changes.release_check` runs its fixed faults and changes.
+For 0.7.0, by a model that had written none of the system. It then wrote the fixes below, which nobody else has reviewed.
+
+### Promises and method
+
+`tests/promises/changes/release_check.py` runs a deployment on loopback addresses, with a supervisor for each host, and a fixed list of faults and changes. Two recorders keep every request and response.
+`qlease bench` adds the bulk of the load and checks its answers, and `qlease audit` reads every replica afterwards. No interval is given as an outage, except in the random campaign.
+
+```sh
+python -m tests.promises.changes.release_check peak NEW_DIR                  # faults under `adjacent` at about 58,000/s
+python -m tests.promises.changes.release_check peak NEW_DIR --peak-rate 7 --duration 250 --step shards --step repair --step upgrade
+python -m tests.promises.changes.release_check changes NEW_DIR               # each change once, on `small`
+```
+
+| Promise | Evidence |
+|---|---|
+| P1 to P6, answers, monotonic reads, isolation | The checks of the [first table](#what-is-promised-and-how-it-is-checked) on the recorded programs, and the audit on all |
+| No hold-and-wait | 200 programs on crossing routes at once. All complete, and 95% of pairs are consumed |
+| No duplicate consumption | P1 after leaders fail. Each fault waits up to 6 s for 50,000 reservations/s, and the rate of the 2 s before it is printed |
+| No collapse by queueing | 99.9% of corrections are on time over the whole run, faults and overload included |
+| Stored results never change | Finished programs are read again, byte for byte, on the disks, in the archive and after each change |
+| Idempotency | Racing and late retries give one program. Another body, or a deleted program's key, gives 409 |
+| Revocation | Every 2 s a token is revoked or rotated, and then tried on every gateway |
+| Deletion and quotas | No read or listing shows a program after its deletion. Stored bytes stay within the quota, and return to 0 |
+| Purification | A fifth of the recorded programs purify. Each result has the pairs of its rounds, all consumed once, and the minimum fidelity |
+| Resumption within 500 ms of a shard leader's failure and 1.5 s of a worker's | The gaps in eight followed result streams, read with the Python client in a process of their own |
+| No pause over 2 s in a change | Those gaps, and the wait for Bell circuits in a closed loop |
+
+Every run had fsync on and `time_scale` 1, and no TLS or traces. `peak` has the `reference` testbed, 5 coordinators, 2 shards, 3 workers and a spare. The archive was SeaweedFS.
+The machine's 32 cores were all busy with other work, with a load average of 40 to 90. Durations are therefore upper bounds, and the same load was sustained in some runs and an overload in others.
+
+### Findings
+
+| Finding | How it showed | Outcome |
+|---|---|---|
+| **Data loss.** A copy of a running cluster deleted a bundle that the original had committed just before it stopped | Simulator | [Fixed](archive.md#interrupted-moves) |
+| After a restore, an upload that the backup had interrupted kept the bytes of programs that were deleted later | Simulator | Fixed likewise. Bundles that were begun after the backup still stay in the store |
+| **P5.** When the controller moved back to its node, one entry restarted every run: 314 ms for 115 runs, most of it to store a page of each. That caused an election, and each successor had to apply it too | Pairs were late at 4 of the 9 returns before the fix, with over 100 programs running | Fixed: an entry stores 16 such pages and takes 71 ms, and sweeps start the other runs within 0.55 s |
+| After the controller moved to a spare, every program stopped for 4 to 7 s | 3 of 18 such moves | [Fixed](executor-overload.md#a-stop-of-five-seconds-after-the-controller-moved) |
+| A user's reads waited without a limit for their 16 slots at a shard, even after their clients had gone. Three users who polled too fast got no answer, not even to a submission, until 150 s after their last poll | The first run at peak load | Fixed: a read that has waited for the gateway's timeout gets 503 |
+| A backup from before `remove-host` needed an edit of the plan | Known | Fixed: the plan keeps an address for each removed replica on its successor's host |
+| After a repair, `add-host` took the gateways' certificate for the admin's own, and did not add the new host to it | A message in the campaign's log | Fixed |
+| **P5.** Pairs are late if a saturated leader is also preempted | Runs 5 and 10 | Open, as a known issue. With the real-time workers on other cores, the faults of run 5 were clean |
+
+Wrong guess: that all late pairs came from starved leaders. A profile supported that, because even trivial functions took 50 ms. Only the times of the late intervals pointed to the controller's return.
+
+### Runs before the last source change
+
+Each row is one run. No checked answer was wrong, no program failed, and nothing was found against P1 to P4. The load is the offered one, in remote operations/s.
+
+| Run | Cores | Load | Faults and changes | Audited pairs | Late pairs | Other findings |
+|---|---|---|---|---|---|---|
+| 1 | 6 | 3 programs/s | The random campaign, with the archive: 12 changes and 11 faults | | 0 | |
+| 2 | 12 | 58,000 | 10 faults, with the archive | 5.9 million | 0 | The backlog of reads. 131 submissions had no known outcome, and 14 reads of another user's program got 429 instead of 404 |
+| 3 | 6 | 19,000 | 10 faults, an overload and crossing routes | 3.6 million | 0 | |
+| 4 | 6 | 2 programs/s | 8 changes on `small`, with the archive | 132,000 | 0 | The longest pause was 0.67 s |
+| 5 | 12 | 56,000 | 6 faults, of which 5 at 51,000 to 61,000 reservations/s | 4.3 million | 17,823, by up to 0.41 s | |
+| 6 | 12 | 58,000 to 67,000 | Four runs with 6 failures of the controller and 6 others | 9.8 million | 25,377, by up to 0.70 s | The controller's return; one stop |
+| 7 | 12 | 67,000 | Two runs with 9 failures of the controller, after the fix of its return | 5.3 million | 0 | Two stops |
+| 8 | 12 | 58,000 | 6 faults, after both fixes | 3.3 million | 0 | |
+| 9 | 6 | 10,000 | 5 faults, an overload, 5 changes and crossing routes, with the archive | 3.0 million | 0 | A Bell circuit took 2.35 s during the repair |
+| 10 | 4 for the coordinators | 21,000 | As run 3, with the archive, beside an audit and 15% of stolen time | 3.9 million | 30,836, by up to 1.6 s | Replicas stalled for up to 3 s. One stream stopped for 46 s, and 94.9% of the crossing routes' pairs were consumed |
+| 11 | 4 for the coordinators | 12,000 | Two resizes, on cores that ran a test suite | | | Replicas stalled for up to 22 s, and the cluster did not serve for 2 minutes. The run ended there, unchecked |
+
+### Changed tests
+
+Every change to an existing test in the last 75 commits before this check, and in those during it, was read.
+
+| Change | Verdict |
+|---|---|
+| A partial start no longer included the controller | Weaker, to save time. Restored |
+| A follower's applied entries count only from its first delta | Stricter after that delta, but nothing bounded the time before it. It now has a limit |
+| The program of a worker that loses messages is twice as long, and is repeated until the worker moves | The limit of 20 s for both is unchanged. Accepted |
+| The test of the last reachable relay no longer requires exactly the heralded pairs | Extra pairs are documented, and its audit still requires every herald in time |
+| The expected failure for a rising lifetime accepted any late pair | Weaker. The defect has since been fixed, and the mark removed |
+| Latencies just below and above the refusal limit rose twice | They follow the limit, and still bracket it |
+| Relays are paused while bits are in flight; slots are counted after every event; only corrections are lost in a stalled run | As strict, or stricter |
+| The test against needless detours became a limit on queries | Follows the design. Other tests of the file check the listing after that crash |
+
+Not checked: real hosts, TLS, device traces, lost unsynced writes, wrong clocks, regions, deadlines and fair share. A partition drops messages in the sender.
