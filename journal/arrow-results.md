@@ -72,3 +72,11 @@ On 4 cores of a busy machine, two million rows took 0.83 to 1.36 s, and 1.8 s as
 | Convert the list columns in three threads | 0.83 to 1.22, against 0.91 to 1.11 | No gain, and more memory |
 
 With 30% remote operations they took 1.6 and 3.0 s. The 600,000 arrays of pair IDs alone take 0.5 s.
+
+At a load average of 45, five reads took 1.8 to 2.0 s: 1.2 to 1.5 for the stream, and 0.55 for the conversion. They cost 5 s of CPU time, of which the gateways took 2.6, the client 1.4 and the shard 0.95.
+So 1 s needs five such cores.
+
+## A segmentation fault
+
+One was seen in `fetch_results`, without a traceback. It did not recur in 44 processes that each read three ranges in threads, with interrupted streams and a switch interval of 10 us, half of them from short-lived threads.
+pyarrow 25.0.0 is [reported](https://github.com/apache/arrow/issues/50471) to crash if a thread that imported it exits. That pattern did not crash 27.0.0, which is the locked version. The cause is unknown.

@@ -67,7 +67,7 @@ cost the one-core model 11% of its one-hop goodput, so I dropped that.
 
 ## CPU time
 
-The goal was a third of 0.6.0's. At the end it was 0.85 for Bell and 0.45 for 20 to 100 operations ([figures](../docs/performance.md#small-programs)), so it is missed.
+The goal was a third of 0.6.0's. It was 0.85 for Bell and 0.45 for 20 to 100 operations before the changes at the end of this section.
 Every role's profile is flat, and a log entry costs five replicas about 2.2 ms whatever it holds.
 
 - Bell had reached 18 ms, or 0.6, before leaders got real-time priority on four cores. With that switched off again it was 18.7 and 18.3 ms at 135 and 133 programs/s, against 24 to 28 ms at about 100.
@@ -75,6 +75,29 @@ Every role's profile is flat, and a log entry costs five replicas about 2.2 ms w
 - The time between entries now grows with the rate of new programs. In two pairs of runs that gave 26.9 and 21.0 ms instead of 28.1 and 30.4, which is near the noise.
   My first version counted the programs in memory, and so added 20 ms to each wait for 2 s after a burst.
 - A four times longer batch interval in the catalog gained nothing.
+
+Two later changes, in single runs with 48 clients:
+
+| Step | Bell: programs/s; the ledger's CPU ms | 20 to 100 operations |
+|---|---|---|
+| Before | 82; 11.9 | 54; 19.7 |
+| Entries 2 ms further apart for each program beyond 16 in half a second, up to 24 ms | 89; 9.1 | 69; 11.2 |
+| Also one transport per request in the client, and 200 us per program between the catalog's entries | 138; 5.8 | 84; 8.9 |
+
+At 50 programs/s the earlier rule had added only 2 ms, and the shard wrote 120 to 180 entries/s. It now writes about 40. Bell was limited by the client, whose threads waited
+while httpcore's pool polled every idle connection for each request. Polling a shard every 40 ms instead of 10, with a five times longer interval in the catalog, gained nothing.
+
+These are three alternating runs at a load average of about 70:
+
+| | Idle wait, ms | 0.6.0 | 48 clients: programs/s; CPU ms | 0.6.0 |
+|---|---|---|---|---|
+| Bell | 47 to 52 | 75 to 88 | 133 to 143; 17 to 19 | 84 to 111; 28 to 36 |
+| X, S, T, Z and CX | 76 to 88 | 122 to 140 | 74 to 97; 34 to 45 | 21 to 26; 98 to 122 |
+| VQE evaluation | 88 to 117 | 135 to 153 | | |
+
+So Bell now takes 0.52, 0.51 and 0.60 of 0.6.0's CPU time, and the other circuits 0.37, 0.30 and 0.34. Of Bell's 17 ms, the five ledger replicas take 5, the sampler 4 and the five catalog
+replicas 4. An idle cluster takes 0.3 cores in those replicas, which is 2 ms per program at this rate. A VQE evaluation of 101 ms spent 9 in the client, 23 until its programs started, 44 in a run of
+20 ms of physical time, 17 in sampling and its commit, and 8 in the reply.
 
 ## What the new timing exposed
 

@@ -65,6 +65,6 @@ The other sizes are `--processors 512 --workers 31 --shards 19` and `--processor
 | 1,024; 11 | 1,400 | 1,352 | 68-99%; 60% | 165; 1,163 |
 | 1,024; 11 | 3,000 | 1,140 | 100%; 62% | 428; 8,539 |
 
-Only the last run refused more than 1%. The catalog's leader is the next limit: each region costs it 30 to 40 frames/s, and it still polls every shard.
+Only the last run refused more than 1%. The catalog's leader is the next limit: each region costs it 30 to 40 frames/s, and it still polls every shard. [Its load](catalog-load.md#a-thousand-programs-per-second) has since fallen, and admissions take longer.
 
 One process ran all schedulers, so their caches competed, and the larger testbed's figures are the more pessimistic.
