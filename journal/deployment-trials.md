@@ -24,7 +24,7 @@ The simulated operator declares a host lost after 0 or 6 s if no repair has fini
 | Seeds 200,001,016, 200,001,211 and 200,002,305 | In the simulator: the audit began before the operator had, a replacement counted toward a majority before its promotion, and a moved replica's empty disk did not count as damaged | |
 
 **2,309 seeds have run, and the goal was 10,000**: one takes 4 to 6 s of a core. They ran on five successive versions, and 10 failed. None of the 492 on the last version did. Of all, 700 had an automatic repair,
-691 a declared loss, 700 an upgrade, and 320 both an archive and added shards. 633 were from the ranges with regions, 258 of those with a scheduler for each.
+691 a declared loss, 700 an upgrade, and 320 both an archive and added shards. 633 were from the ranges with regions, 258 of those with a scheduler for each. [Later campaigns](fault-simulation.md#campaigns-before-070) ran more.
 
 ## Pauses
 

@@ -70,3 +70,28 @@ Replicas and trace files are split by program in parallel, and equal copies of a
 | 3.33 million operations, 6.55 million device events, 25 replicas | 4 | 29.6 s | 109 s |
 
 Both were measured on a 32-core machine that was busy with other work.
+
+## Campaigns before 0.7.0
+
+Each batch took new seeds in turn from these ranges. *Ordinary* seeds start at 400,000, 600,000, 1,400,000, 2,400,000, 30,000,000, 1,000,400,000, 1,002,400,000, 1,030,000,000, 2,000,400,000,
+3,000,400,000, 5,000,400,000 and 5,030,000,000. Seeds with *changes* start at 100,400,000, 200,400,000, 200,600,000, 1,200,400,000, 2,200,400,000 and 5,200,400,000. *Recovery* seeds are those of
+`tests.raft.recovery_faults` from 1,000,000 on, six for each offset. On a busy machine a seed took about 2.8, 8.5 and 2.1 s of a core, so the goals of 20,000, 10,000 and 5,000 were missed.
+
+| Commit | First offset | Ordinary | Changes | Recovery | Failed seeds |
+|---|---|---|---|---|---|
+| 89715480 | 0 | 4,344 | 2,171 | 2,166 | 3,000,400,131 and 2,200,400,227 |
+| 67017c45 | 400 | 952 | 474 | 474 | 3,000,400,411 |
+| 6c91a7fd | 500 | 1,440 | 720 | 716 | 3,000,400,539 |
+| f02bb04c | 1,000 | 934 | 462 | 462 | 2,200,401,041 |
+| All | | 7,670 | 3,827 | 3,818 | 5 |
+
+| Kind | Seeds | Cause |
+|---|---|---|
+| P5: 25 and 2 pairs were never listed | 2,200,400,227 and 3,000,400,539 | The known case: a controller was killed with most holders of its copies. I traced the holders of the second, and read only the first one's faults |
+| Liveness, and the P5 reports for the last heralds of a program that still runs | The other three | A program that purifies on a poor route committed an operation every 2 s or more, and needed longer than the audit's 60 s. The scenario draws it; the limit is unchanged |
+
+No seed broke P1 to P4 or P6, gave a wrong answer, or listed a pair late. Of five seeds that had shown late pairs, only 1,002,000,321 still did at 89715480: its leader dies while half of all messages take up to 400 ms,
+and the followers time out 0.7 s later. My reading is that delayed appends restart their timers. I left the timers alone.
+
+The seeds change a testbed only slightly, which hid [a livelock](bugs/timeouts-after-a-lifetime-change.md). After its fix, 116 seeds from 100,700,000 ran with lifetimes of 40 ms to 20 s, and
+large changes of delays, slots and success probabilities. None failed. Those draws are not in the repository.
