@@ -29,10 +29,13 @@ from tests.cluster.harness import OPTIONS, read_counts, read_files, run_circuit,
 from tests.cluster.test_identity import check_refusal, replace_directory, simulate_start
 from tests.migrations.test_histories import ARCHIVES, History
 
+# From 0.7.0 on, a replica's superblock identifies it.
+LEGACY_ARCHIVES = ARCHIVES[: ARCHIVES.index(ARCHIVES[0].with_name("0.7.0.tar.xz"))]
 
-@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name.removesuffix(".tar.xz"))
+
+@pytest.fixture(params=LEGACY_ARCHIVES, ids=lambda path: path.name.removesuffix(".tar.xz"))
 def history(request, tmp_path):
-    History(ARCHIVES[ARCHIVES.index(request.param) - 1], tmp_path / "other")
+    History(LEGACY_ARCHIVES[LEGACY_ARCHIVES.index(request.param) - 1], tmp_path / "other")
     history = History(request.param, tmp_path / "data")
     for path in tmp_path.glob(f"*/nodes/*/{IDENTITY_FILE}"):
         path.unlink()
