@@ -129,3 +129,14 @@ The first start took 1.4 to 4.2 s. In every run:
 
 A retention of 1 s removed every program and every live record in the last four runs. The first two waited only 60 s, and some programs remained. A program whose worker
 ended during its run stays in memory for 120 s after it finishes, which the later runs allowed for.
+
+## Every release to 0.7.0
+
+Releases 0.1.0, 0.3.0, 0.4.0, 0.5.0 and 0.6.0, each in its own environment, wrote a new random history with `tests/migrations/generate_history.py`, a backup while running and one after the stop.
+A wheel of 0.7.0 opened all 15. Each served the same 20 to 24 programs, users, tokens and drains, finished the running program, and had a clean audit.
+
+The README, the tutorial and four of the five example scripts of 0.6.0 ran unchanged. `surface_code.py` is refused for too many executions, and needs the changelog's `executions=1`.
+
+The scripts that had reproduced earlier bugs found two regressions. A saturated network [caused elections](leader-choice.md#elections-on-a-shared-saturated-network), which is fixed. And a cut between
+a controller and an executor takes all of that executor's links down, where 0.6.0 kept the links within each worker. Moving one of the two would repair it, but that was not built: an overloaded controller
+may report cuts too, and would then cause moves.
