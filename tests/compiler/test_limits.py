@@ -123,7 +123,7 @@ EXCESSIVE_INPUTS = {
     "literal": (HEADER + f"x q[{'9' * 10_000}];", "characters in a number"),
     "controls": (apply_controls(65), "controls"),
     "exponential condition": (
-        HEADER + "bit[400] r; bool b = bool(r); for i in [1:99] b = b ^ b;",
+        HEADER + "bit[400] r; if (popcount(r) == 200) x q[0];",
         "terms in a condition",
     ),
     "deep condition": (
@@ -169,6 +169,11 @@ def test_excessive_input_is_refused(compile_with_caps, name):
     source, message = EXCESSIVE_INPUTS[name]
     with pytest.raises(LimitExceededError, match=rf"^line \d+, column \d+: .*{message}"):
         compile_with_caps(source)
+
+
+def test_variable_that_doubles_its_terms_compiles_within_the_caps(compile_with_caps):
+    source = HEADER + "bit[400] r; r[0] = measure q[1]; bool b = bool(r); for i in [1:99] b = b ^ b; if (b) x q[0];"
+    assert compile_with_caps(source) < 200
 
 
 def test_excessive_source_is_refused(compile_with_caps):
