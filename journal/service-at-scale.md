@@ -58,6 +58,8 @@ The second run also had the [limit on a predicted backlog](executor-overload.md)
 
 Goodput still fell while the queues filled, and at `--scale 0.75` they began to fill after two minutes, with 1,700 programs running of 4,267 allowed. The refusals named saturated links.
 A region counts 229 running programs as saturation, and a held crossing program counted in each of its regions. Beyond a fifth of that count, crossing programs now count only against each other.
+With that and a kernel that is 20 to 30% cheaper, 1.03 gave 343,563/s over 100 s. The queues still filled, only later, so the gain is small, and I do not know what else fills them.
+The cheaper kernel alone let 0.75 run for [ten minutes](where-the-time-goes.md#version-070) without a queue.
 
 ## Questions for real hosts
 

@@ -6,6 +6,61 @@ The hosts' speeds differ twofold, and their traffic passes through a tunnel on t
 Arrivals never end, so no host finishes. The phases are therefore those of single programs, and the hosts' shares are over the whole measured window.
 *Computing* is the user time of the cluster's processes. *Kernel* is mostly sending and receiving, and *other processes* is the tunnel. An idle host waits for arrivals or for its next tick.
 
+## Version 0.7.0
+
+`--scale 0.75`, 36 shards, from 30 to 600 s. One run. All 449,524 programs completed, and none was refused.
+
+| | Remote operations/s | How it is counted |
+|---|---|---|
+| Measured | 289,806 | Committed results. That is all that was offered |
+| The links' limit | 694,163 | All links' rates, divided by the fewest pairs that the programs need |
+| The hosts' limit at today's cost | About 1,040,000 | 111 cores were computing or sending, so 384 us per operation, on 400 equal hosts |
+| The backbone's limit | About 350,000 | Its host was 83% busy. With 397,549 offered, the cluster made 343,563 |
+
+| Completed programs | Phase, s | Median | 90% | 99% | Last | Slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| large/adjacent: 47,635 of 47,635 | Submit: compile, admit, commit | 0.24 | 0.35 | 0.65 | 10.85 | 0.57 |
+| | Queue | 0.00 | 0.00 | 0.15 | 2.92 | 0.05 |
+| | Run, to the last committed result | 1.61 | 3.66 | 7.06 | 27.58 | 8.67 |
+| | The least that physics allows for it | 0.24 | 0.66 | 1.26 | 1.79 | 0.99 |
+| | Sample | 0.05 | 0.12 | 0.28 | 3.00 | 0.27 |
+| | Wait | 1.94 | 4.09 | 7.66 | 30.58 | 9.56 |
+| large/pinned: 9,353 of 9,353 | Submit: compile, admit, commit | 0.24 | 0.35 | 0.63 | 8.36 | 0.33 |
+| | Queue | 0.05 | 0.26 | 0.61 | 3.50 | 0.26 |
+| | Run, to the last committed result | 8.03 | 22.57 | 50.32 | 153.07 | 67.14 |
+| | The least that physics allows for it | 0.54 | 1.47 | 2.77 | 3.89 | 2.25 |
+| | Sample | 0.05 | 0.12 | 0.31 | 5.42 | 0.19 |
+| | Wait | 8.48 | 23.20 | 51.02 | 153.92 | 67.91 |
+| small/single: 246,246 of 246,246 | Submit: compile, admit, commit | 0.23 | 0.32 | 0.61 | 13.20 | 0.94 |
+| | Queue | 0.00 | 0.00 | 0.00 | 1.83 | 0.01 |
+| | Run, to the last committed result | 0.46 | 0.57 | 0.71 | 3.71 | 0.84 |
+| | Sample | 0.05 | 0.11 | 0.19 | 3.84 | 0.27 |
+| | Wait | 0.76 | 0.94 | 1.40 | 13.76 | 2.10 |
+
+| Roles | Hosts | Computing, % | Kernel | Other processes | Disk wait | Hypervisor | Idle | Not idle: median; 90%; busiest | TCP segments/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| backbone | 1 | 54 | 21 | 4 | 0 | 4 | 17 | 83; 83; 83 | 17,662 |
+| catalog | 5 | 9 | 10 | 2 | 0 | 7 | 74 | 23; 44; 57 | 3,871 |
+| controller | 11 | 39 | 15 | 3 | 0 | 2 | 40 | 60; 62; 77 | 9,946 |
+| executor | 44 | 23 | 15 | 3 | 0 | 5 | 54 | 45; 53; 60 | 5,772 |
+| gateway | 60 | 23 | 9 | 2 | 0 | 4 | 63 | 37; 49; 74 | 3,654 |
+| relay | 30 | 9 | 14 | 3 | 0 | 5 | 69 | 30; 39; 44 | 5,657 |
+| sampler | 35 | 16 | 5 | 1 | 0 | 2 | 78 | 24; 26; 28 | 1,057 |
+| scheduler | 11 | 25 | 11 | 2 | 0 | 4 | 58 | 43; 45; 57 | 3,630 |
+| shard follower | 144 | 7 | 7 | 1 | 1 | 4 | 81 | 18; 28; 44 | 1,372 |
+| shard leader | 36 | 35 | 20 | 3 | 0 | 4 | 38 | 62; 70; 78 | 14,245 |
+| spare | 5 | 1 | 3 | 1 | 0 | 2 | 96 | 7; 9; 10 | 913 |
+| standby scheduler | 18 | 1 | 3 | 1 | 0 | 5 | 93 | 10; 12; 28 | 753 |
+
+**Why the last were last.** The slowest pinned programs had four times the median's work, and ran 30 times longer than physics requires of one alone. They waited for others, on the links of a hot pair or at the backbone; I did not measure those two apart.
+Most of a small program's wait is coordination: about 0.2 s of admission and commits, and 0.46 s of lookahead, report interval and commit. The few that took over 3 s lost it in the submission. There were 66 changes of a shard's leader, 30 of them returns to the preferred one.
+
+**What stands in the way.** The goodput is 2.4 times below the links' limit.
+
+- One core schedules every crossing program, and the kernel takes only about half of that core. The rest goes to about 900 frames a second, because it reports to all 36 shards. A backbone for each group of regions would lift that limit.
+- A program's shard follows from its ID, so crossing programs make every worker talk to every shard. A leader sends over 120 grants a second for that. Shards that only hold crossing programs would need IDs that depend on the placement.
+- The lookahead is as long as the hosts' stalls, and every small program waits for it.
+
 ## Before the changes to the backbone
 
 `--scale 0.6`, 36 shards, from 15 to 50 s. One run.
