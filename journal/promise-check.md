@@ -448,7 +448,7 @@ python -m tests.promises.changes.release_check changes NEW_DIR               # e
 | No pause over 2 s in a change | Those gaps, and the wait for Bell circuits in a closed loop |
 
 Every run had fsync on and `time_scale` 1, and no TLS or traces. `peak` has the `reference` testbed, 5 coordinators, 2 shards, 3 workers and a spare. The archive was SeaweedFS.
-The machine's 32 cores were all busy with other work, with a load average of 40 to 90. Durations are therefore upper bounds, and the same load was sustained in some runs and an overload in others.
+The machine's 32 cores were all busy with other work, with a load average of 40 to 90 until the last two runs. Durations are therefore upper bounds, and the same load was sustained in some runs and an overload in others.
 
 ### Findings
 
@@ -456,16 +456,51 @@ The machine's 32 cores were all busy with other work, with a load average of 40 
 |---|---|---|
 | **Data loss.** A copy of a running cluster deleted a bundle that the original had committed just before it stopped | Simulator | [Fixed](archive.md#interrupted-moves) |
 | After a restore, an upload that the backup had interrupted kept the bytes of programs that were deleted later | Simulator | Fixed likewise. Bundles that were begun after the backup still stay in the store |
-| **P5.** When the controller moved back to its node, one entry restarted every run: 314 ms for 115 runs, most of it to store a page of each. That caused an election, and each successor had to apply it too | Pairs were late at 4 of the 9 returns before the fix, with over 100 programs running | Fixed: an entry stores 16 such pages and takes 71 ms, and sweeps start the other runs within 0.55 s |
+| **P5.** When the controller moved back to its node, one entry restarted every run: 314 ms for 115 runs, most of it to store a page of each. That caused an election, and each successor had to apply it too | Pairs were late at 4 of the 9 returns before the fix, with over 100 programs running | An entry now stores 16 such pages and takes 71 ms, and sweeps start the other runs within 0.55 s. Since then pairs were late at 2 of 19 returns at such a load, both on an overloaded cluster (last row) |
 | After the controller moved to a spare, every program stopped for 4 to 7 s | 3 of 18 such moves | [Fixed](executor-overload.md#a-stop-of-five-seconds-after-the-controller-moved) |
 | A user's reads waited without a limit for their 16 slots at a shard, even after their clients had gone. Three users who polled too fast got no answer, not even to a submission, until 150 s after their last poll | The first run at peak load | Fixed: a read that has waited for the gateway's timeout gets 503 |
 | A backup from before `remove-host` needed an edit of the plan | Known | Fixed: the plan keeps an address for each removed replica on its successor's host |
 | After a repair, `add-host` took the gateways' certificate for the admin's own, and did not add the new host to it | A message in the campaign's log | Fixed |
-| **P5.** Pairs are late if a saturated leader is also preempted | Runs 5 and 10 | Open, as a known issue. With the real-time workers on other cores, the faults of run 5 were clean |
+| **P5.** Pairs are late if a leader is saturated or starved. In run 12, two or three successors in a row were then replaced for committing slowly, within 1.3 s | Runs 5, 10 and 12 | Open, as a known issue. It has no test, because it depends on real CPU time. `release_check peak --peak-rate 44 --step kill_controller`, with several such steps, shows it on busy cores |
 
 Wrong guess: that all late pairs came from starved leaders. A profile supported that, because even trivial functions took 50 ms. Only the times of the late intervals pointed to the controller's return.
 
-### Runs before the last source change
+### The release's source
+
+Commit 23b1f741, in one run of each kind, at a load average of 15 to 35. **Neither the recorders' checks nor the audit found a violation.** No program failed, and no answer was wrong.
+
+| | Failovers | Changes, with the archive |
+|---|---|---|
+| Cores; goodput of `adjacent` | 12; 56,328/s | 6; 11,327/s |
+| Audited programs; pairs | 2,842; 3.4 million | 4,361; 3.6 million |
+| Recorded requests; purified results | 8,356; 351 | 36,260; 1,622 |
+| Corrections on time | 100% | 100% |
+| Latest final state of a recorded pair after its expiry | 0.48 s | 0.65 s |
+| 200 programs on crossing routes | | All completed, with 99.6% of pairs consumed |
+
+The overload caused only five refusals, each with its reason, and none of a recorded program. Earlier runs had thousands.
+
+| Fault | Reservations/s before it | Longest gap in a stream, s | The same in the run of changes | Goal |
+|---|---|---|---|---|
+| A shard's leader is killed | 50,569 | 0.30 | 0.21 | 0.5 |
+| A shard's leader is paused | 57,665 | 0.27 | 0.30 | 0.5 |
+| A leader's host is killed | 58,189 | 0.27 | | 0.5 |
+| A leader's host is cut off | | | 0.34, and 3.07 for one stream, which is the client's timeout at that host's gateway | 0.5 |
+| The controller's host is killed | 61,364 | 1.18 | 0.68 | 1.5 |
+| An executor's host is killed | | | 1.06 | 1.5 |
+
+| Change | Duration, s | Longest gap in a stream, s | Longest Bell circuit, s |
+|---|---|---|---|
+| Two settings, and back | 7 | 0.37 | 0.73 |
+| From 2 to 3 shards | 3 | 0.44 | 0.52 |
+| Another number of workers | 3 | 0.35 | 0.48 |
+| A host dies, is repaired on a spare after 15 s, returns and is removed | 32 | 0.75 | 0.96 |
+| A rolling upgrade to an imitated later release | 55 | 0.35 | 0.99 |
+| From 5 to 3 coordinators | 4 | 0.20 | 0.43 |
+
+The goals were missed in the runs below whenever the cluster was overloaded. With over 200 running programs, a leader's failure then took up to 1.9 s, and the controller's up to 3.8 s after both fixes.
+
+### Earlier runs
 
 Each row is one run. No checked answer was wrong, no program failed, and nothing was found against P1 to P4. The load is the offered one, in remote operations/s.
 
@@ -482,6 +517,7 @@ Each row is one run. No checked answer was wrong, no program failed, and nothing
 | 9 | 6 | 10,000 | 5 faults, an overload, 5 changes and crossing routes, with the archive | 3.0 million | 0 | A Bell circuit took 2.35 s during the repair |
 | 10 | 4 for the coordinators | 21,000 | As run 3, with the archive, beside an audit and 15% of stolen time | 3.9 million | 30,836, by up to 1.6 s | Replicas stalled for up to 3 s. One stream stopped for 46 s, and 94.9% of the crossing routes' pairs were consumed |
 | 11 | 4 for the coordinators | 12,000 | Two resizes, on cores that ran a test suite | | | Replicas stalled for up to 22 s, and the cluster did not serve for 2 minutes. The run ended there, unchecked |
+| 12 | 12 | 62,000 | 8 failures of the controller, after both fixes. The cluster was overloaded from the third on | 4.9 million | 32,260, by up to 0.94 s | No stop of every program |
 
 ### Changed tests
 
@@ -496,6 +532,7 @@ Every change to an existing test in the last 75 commits before this check, and i
 | The expected failure for a rising lifetime accepted any late pair | Weaker. The defect has since been fixed, and the mark removed |
 | Latencies just below and above the refusal limit rose twice | They follow the limit, and still bracket it |
 | Relays are paused while bits are in flight; slots are counted after every event; only corrections are lost in a stalled run | As strict, or stricter |
+| The exponential condition of the compiler's limits is another input | The old one now compiles, which a new test requires. The limit is still tested |
 | The test against needless detours became a limit on queries | Follows the design. Other tests of the file check the listing after that crash |
 
 Not checked: real hosts, TLS, device traces, lost unsynced writes, wrong clocks, regions, deadlines and fair share. A partition drops messages in the sender.
