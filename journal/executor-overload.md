@@ -41,4 +41,4 @@ A limit on the cost would have disabled the protection of an executor that is re
 
 With 230 running programs on real processes, 3 of 18 moves of the controller to a spare stopped every program for 4 to 7 s. About 300 operations committed first, and the executors were idle.
 I suspected the fetching of plans, and then a lost `RunReady`. Neither would stop new programs too, which a predicted backlog does: an executor that loads 200 plans is busy and has few rows, and that cost met the first rows of all runs.
-The cost was not logged, so this is inferred. The simulator shows the same stop with a planted cost. The predicted backlog now has a limit of 250 ms, after which the next rows measure the cost again.
+The cost was not logged, so this is inferred. The simulator shows the same stop with a planted cost. The predicted backlog now has a limit of 250 ms, after which the next rows measure the cost again. None of the next 8 such moves stopped every program, which is weak evidence.
