@@ -113,7 +113,7 @@ The next questions, again on `large` but with its share of 400 hosts, which is 1
 4. With regional schedulers, slower pacing on slow hosts and bounded copies, does `service` hold its full rate per processor?
 5. Does storing the heralds before the steps leave cause rollbacks where relays stall?
 
-[Scaling](../docs/scaling.md#the-large-testbed-on-125-hosts) has those three runs. The first was before heralds were stored first, and all were before the [fix of that change](small-hosts.md) and the fourth booking at an end.
+[The runs on 125 hosts](service-at-scale.md#before-125-hosts) are three. The first was before heralds were stored first, and all were before the [fix of that change](small-hosts.md) and the fourth booking at an end.
 They had two changes that I did not keep: parts of at least 256 heralds, and a report interval that grew with the commit latency, which lowered the one-core model from 74,167/s to 65,890.
 
 4. Yes for goodput, and no for the slowest programs. After the load had ended, 35 programs on three hot pairs made 1,000 operations/s in all.

@@ -3,6 +3,19 @@
 All runs: `xlarge`, 400 one-core hosts with TLS, 5 coordinators, 38 shards, 11 regions, 65 gateways, fsync on, `time_scale` 1, every answer checked.
 The hosts' speeds differ twofold, their traffic passes through a tunnel on the same core, and they lose up to half of their time to the hypervisor.
 
+## Before: 125 hosts
+
+On `large`. The plan for `service` had 5 coordinators, 15 shards, 4 [regions](../docs/devices.md#regions) with their schedulers and 16 executors, with TLS, fsync on and `time_scale` 1. These are single runs of development versions. No checked answer was wrong.
+
+| Programs/s | Goodput | Small programs' wait: median, p99, s | Large programs' | Rollbacks |
+|---|---|---|---|---|
+| 312, for 70 s | 117,415, which is 99% of what was offered | 0.67, 1.2 | 3.4, 42 | 465 |
+| The same, while two executors' hosts lost half of their time | 110,187 | 0.68, 4.1 | 4.4; over 1% were refused or unfinished | 769 |
+| 220, for 125 s, with five power failures | 86,066, which is all | 0.54, 1.2 | 2.1, 24 | 484 |
+
+In the last run the hosts of a region's controller, the backbone, a shard's leader, a scheduler and the catalog's leader each lost power for 12 to 15 s. No program failed or was refused, and no second had under 62,000 operations.
+The slowest programs are those pinned to the same two processors in different regions.
+
 ## The first run collapsed
 
 At `--scale 1.03` goodput reached 299,420/s after 10 s and then averaged 70,996/s. Half of the programs were refused, and no answer was wrong.
@@ -58,9 +71,20 @@ The second run also had the [limit on a predicted backlog](executor-overload.md)
 
 Goodput still fell while the queues filled, and at `--scale 0.75` they began to fill after two minutes, with 1,700 programs running of 4,267 allowed. The refusals named saturated links.
 A region counts 229 running programs as saturation, and a held crossing program counted in each of its regions. Beyond a fifth of that count, crossing programs now count only against each other.
-With that and a kernel that is 20 to 30% cheaper, 1.03 gave 343,563/s over 100 s. The queues still filled, only later, so the gain is small, and I do not know what else fills them.
+With that and a kernel that is 20 to 30% cheaper, 1.03 gave 343,580/s over 100 s. The queues still filled, only later, so the gain is small: the regions' links are full by then.
 The cheaper kernel alone let 0.75 run for [ten minutes](where-the-time-goes.md#version-070) without a queue.
+
+## Faults
+
+[Scaling](../docs/scaling.md#service-on-400-hosts) has the last run. The resume times are gaps between a program's commits, which the shards logged.
+
+- The limit on started runs has a price. After the backbone's failure its 75 programs resumed after a median of 17 s, and at worst 33 s. The spare's limit probably stayed low while it loaded them. I did not trace it.
+- A shard's new leader was elected in 0.3 s, but did not apply the waiting reports within the time that P5 allows, so it rolled back 56 runs. They resumed after 2.2 s.
+- One program had no commit for 124 s, from 3 s after the controller's move. It completed. I did not find the cause.
+- Twice a healthy executor was moved for a silence, and returned within 1.1 s.
+
+I did not audit the pairs of these runs, so they say nothing about P5.
 
 ## Questions for real hosts
 
-1. On 400 hosts: does a load that the backbone sustains last ten minutes, and what do power failures and a partition cost? One machine cannot run 400 busy processes, and the model has no hypervisor.
+1. On 24 hosts: do the last changes to priorities and ticks keep the figures of the reference testbed?

@@ -24,7 +24,16 @@ groups, and then put two workers on one host and left no spare. No checked answe
 | | `pinned` | 6,708 | 91.0 | 694 |
 | | `mixed --rate 21`: p99 15.6 s, median 1.63 s | | | 53 |
 
-[Scaling](../docs/scaling.md#the-reference-testbed-on-24-hosts) has the runs after the last two changes below.
+After the last two changes below, on other hosts:
+
+| Workload | Goodput | Pairs consumed, % | Rollbacks |
+|---|---|---|---|
+| `adjacent --rate 56` | 76,069; 74,720, which is 99% of what was offered | 99.9; 99.9 | 0; 0 |
+| `adjacent --rate 64 --burst 100`, which is overload | 75,688 | 99.3 | 125 |
+| `pinned --rate 8 --burst 150` | 9,221 | 98.0 | 0 |
+| `mixed --rate 21` | 29,943; 27,663; 29,770 | 99.8 | 0; 4; 1 |
+
+The waits of `mixed`, up to the counts, had medians of 1.67, 1.39 and 1.48 s, and a p99 of 17.0, 13.1 and 11.8 s. So short a run of `pinned` favors its short routes, which finish first.
 
 - **The first collapse** was a loop. After a rollback the leaders sent every plan again, 40 MB/s in all, which delayed the reports and caused the next rollback. A worker now keeps a plan's pieces for 3 s and asks for those it lacks.
 - **The second** was a saturated controller. At real-time priority it starved its host's network tunnel. It now rests for 15% of the time.

@@ -15,7 +15,7 @@ Arrivals never end, so no host finishes. The phases are therefore those of singl
 | Measured | 289,806 | Committed results. That is all that was offered |
 | The links' limit | 694,163 | All links' rates, divided by the fewest pairs that the programs need |
 | The hosts' limit at today's cost | About 1,050,000 | 110 cores were computing or sending, so 380 us per operation, on 400 equal hosts |
-| The backbone's limit | About 350,000 | Its host was 83% busy. With 397,549 offered, the cluster made 343,563 |
+| The peak | 343,580 | Another run, with 397,549 offered |
 
 | Completed programs | Phase, s | Median | 90% | 99% | Last | Slowest 1% |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -55,9 +55,11 @@ Arrivals never end, so no host finishes. The phases are therefore those of singl
 **Why the last were last.** The slowest pinned programs had four times the median's work, and ran 30 times longer than physics requires of one alone. They waited for others, on the links of a hot pair or at the backbone; I did not measure those two apart.
 Most of a small program's wait is coordination: about 0.2 s of admission and commits, and 0.46 s of lookahead, report interval and commit. The few that took over 5 s lost it in the submission. There were 66 changes of a shard's leader, 30 of them returns to the preferred one.
 
-**What stands in the way.** The goodput is 2.4 times below the links' limit.
+**What stands in the way.** The peak is 2.0 times below the links' limit.
 
-- One core schedules every crossing program, and the kernel has only 36% of its profile. Much of the rest is for its 860 frames a second, of which 350 go to the 36 shards. A backbone for each group of regions would lift that limit.
+- I expected the backbone's core to set the peak, but half the testbed on half the hosts made 172,055/s, which is also 50% of its links' limit. At the peak no controller's host was over 88% busy, and the refusals named saturated links.
+  So the limit is in each region. The candidates are the slots that it lends to the backbone, long routes' share of the links, and pauses for late hosts. I did not measure them apart. The planner had assumed 63%, and now has 49%.
+- The backbone is next, at 81 to 83% of its host. The kernel has only 36% of its profile. Much of the rest is for its 860 frames a second, of which 350 go to the 36 shards.
 - A program's shard follows from its ID, so crossing programs make every worker talk to every shard. A leader sends 105 grants a second. Shards that only hold crossing programs would need IDs that depend on the placement.
 - The lookahead is as long as the hosts' stalls, and every small program waits for it.
 

@@ -48,7 +48,7 @@ TRAFFIC_BY_WORKLOAD: Final = {
     "adjacent": Traffic(1, 1400, 0, 0.85, 0.94),
     "mixed": Traffic(1.46, 1400, 0.08, 0.83, 0.76),
     "pinned": Traffic(PINNED_HOP_COUNT, 1400, 1, 0.52, 0.67),
-    "service": Traffic(1.43, 395, 0.08, 0.83, 0.76),
+    "service": Traffic(1.43, 395, 0.08, 0.83, 0.59),
 }
 ONE_HOP_TRAFFIC: Final = TRAFFIC_BY_WORKLOAD["adjacent"]
 
