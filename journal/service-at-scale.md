@@ -80,11 +80,7 @@ The cheaper kernel alone let 0.75 run for [ten minutes](where-the-time-goes.md#v
 
 - The limit on started runs has a price. After the backbone's failure its 75 programs resumed after a median of 17 s, and at worst 33 s. The spare's limit probably stayed low while it loaded them. I did not trace it.
 - A shard's new leader was elected in 0.3 s, but did not apply the waiting reports within the time that P5 allows, so it rolled back 56 runs. They resumed after 2.2 s.
-- One program had no commit for 124 s, from 3 s after the controller's move. It completed. I did not find the cause.
+- Three programs had no commit for 68, 93 and 124 s. Only pinned programs waited over a minute, and the slowest had 4 to 16 rollbacks. All completed. I did not find the cause; a suspension by a scheduler would look the same.
 - Twice a healthy executor was moved for a silence, and returned within 1.1 s.
 
 I did not audit the pairs of these runs, so they say nothing about P5.
-
-## Questions for real hosts
-
-1. On 24 hosts: do the last changes to priorities and ticks keep the figures of the reference testbed?
