@@ -11,8 +11,10 @@ from qlease.model.errors import InvalidInputError
 
 # The active version of a cluster that release 0.6.0 or an earlier one has created.
 FIRST_GATED_VERSION: Final = 9
+# The version that gates the messages, commands and state that release 0.8.0 adds.
+RELEASE_0_8_VERSION: Final = 10
 MIN_PROTOCOL_VERSION: Final = 9
-MAX_PROTOCOL_VERSION: Final = 9
+MAX_PROTOCOL_VERSION: Final = RELEASE_0_8_VERSION
 
 
 def is_supported(min_version: int, max_version: int) -> bool:

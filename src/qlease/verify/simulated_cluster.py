@@ -33,6 +33,7 @@ from qlease.protocol.layout import DEVICE_ROLES, Layout, get_role
 from qlease.protocol.ledger_api import ClaimSamplingJob, SamplingClaim
 from qlease.protocol.node import Environment, Node
 from qlease.protocol.tokens import hash_token
+from qlease.protocol.versions import MAX_PROTOCOL_VERSION
 from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.router import RoutedNode, Router
 from qlease.runtime.rpc.client import RequestClient
@@ -108,6 +109,7 @@ def build_layout(
 ) -> Layout:
     """Return a layout with the other `Layout` fields in `fields`. The first four are as for `assign_devices`."""
     workers = assign_devices(Testbed(testbed), worker_count, has_own_controller or worker_count is None, region_count)
+    fields.setdefault("protocol_version", MAX_PROTOCOL_VERSION)
     return Layout(testbed, *workers, **fields)
 
 
