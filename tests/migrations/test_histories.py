@@ -6,6 +6,7 @@ regenerate one: it represents the data that users already have. Add one for each
 
 import contextlib
 import json
+import math
 import shutil
 import tarfile
 from pathlib import Path
@@ -30,6 +31,8 @@ from qlease.verify.audit.replica_reader import decode_program, export_replica
 
 ARCHIVES = sorted((Path(__file__).parent / "histories").glob("*.tar.xz"))
 FINAL_STATES = ("completed", "failed", "cancelled")
+# The last bit of a `fidelity` that these releases served depended on the host's instruction set.
+RELEASES_WITH_HOST_ROUNDING = [f"0.{minor}.0" for minor in range(1, 8)]
 
 
 class History:
@@ -85,6 +88,9 @@ class History:
             expected_row = expected_row | {
                 field: value for field, value in migrated_values.items() if field in row and row[field] == value
             }
+        fidelity = expected_row.get("fidelity")
+        if fidelity is not None and self.releases[0] in RELEASES_WITH_HOST_ROUNDING:
+            expected_row = expected_row | {"fidelity": pytest.approx(fidelity, rel=0, abs=math.ulp(fidelity))}
         assert {field: row.get(field) for field in expected_row} == expected_row
 
 

@@ -4,6 +4,8 @@ import math
 from collections.abc import Iterable
 from typing import Any, TypeVar
 
+from qlease.model.portable_math import compute_exp
+
 Value = TypeVar("Value", float, Any)
 
 
@@ -13,7 +15,7 @@ def convert_to_werner(fidelity: Value) -> Value:
 
 def compute_stored_fidelity(werner_parameter: Value, storage_ns: Value, coherence_ns: float) -> Value:
     """Return the fidelity of a pair after its halves were stored for `storage_ns` in total."""
-    fidelity: Value = (1 + 3 * werner_parameter * math.e ** (-storage_ns / coherence_ns)) / 4
+    fidelity: Value = (1 + 3 * werner_parameter * compute_exp(-storage_ns / coherence_ns)) / 4
     return fidelity
 
 

@@ -4,7 +4,6 @@ A *state* has the expectation values of the pair's three stabilizers XX, -YY and
 parameter in a Werner state. Storage multiplies them by one factor, and a swap multiplies those of its two pairs.
 """
 
-import math
 from bisect import bisect_right
 from collections.abc import Sequence
 from itertools import groupby
@@ -12,6 +11,7 @@ from typing import Any, Final
 
 import msgspec
 
+from qlease.model.portable_math import compute_exp
 from qlease.model.testbed import Testbed
 
 State = tuple[Any, Any, Any]
@@ -55,7 +55,10 @@ def count_required_slots(round_count: int, is_swapping: bool) -> int:
 
 def decay_state(state: State, storage_ns: Any, coherence_ns: float) -> State:
     """`storage_ns` is summed over the halves."""
-    factor = math.e ** (-storage_ns / coherence_ns)
+    return scale_state(state, compute_exp(-storage_ns / coherence_ns))
+
+
+def scale_state(state: State, factor: Any) -> State:
     return state[0] * factor, state[1] * factor, state[2] * factor
 
 

@@ -9,7 +9,7 @@ from qlease.devices.kernel.timing import EndTimes, compute_swapped_ns
 from qlease.model import purification
 from qlease.model.purification import State
 
-decay_state = jit(purification.decay_state)
+scale_state = jit(purification.scale_state)
 purify_states = jit(purification.purify_states)
 # An incomplete attempt's budget is checked at most this many times within a mean generation time.
 _CHECK_COUNT: Final = 16
@@ -29,6 +29,12 @@ def get_state(pair: Record) -> State:
 @jit
 def set_state(pair: Record, state: State) -> None:
     pair.x, pair.y, pair.z = state
+
+
+@jit
+def decay_state(state: State, storage_ns: int, coherence_ns: int) -> State:
+    """The kernel's states are never served, so they can use the host's power."""
+    return scale_state(state, math.e ** (-storage_ns / coherence_ns))
 
 
 @jit

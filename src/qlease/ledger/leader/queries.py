@@ -24,6 +24,7 @@ from qlease.ledger.stored.programs import (
     read_status,
 )
 from qlease.model.errors import ConflictError, NotFoundError
+from qlease.model.portable_math import compute_exp, compute_log
 from qlease.model.program import Counts, ProgramStatus
 from qlease.model.testbed import ProcessorSpec, build_program_testbed
 from qlease.protocol.blobs import PackedBlob, take_batch
@@ -302,5 +303,5 @@ def extrapolate_fidelity(status: ProgramStatus) -> ProgramStatus:
     acknowledged_count = status.acknowledged_remote_operation_count
     if acknowledged_count in (0, status.remote_operation_count):
         return status
-    fidelity = status.estimated_fidelity ** (status.remote_operation_count / acknowledged_count)
+    fidelity = compute_exp(compute_log(status.estimated_fidelity) * status.remote_operation_count / acknowledged_count)
     return msgspec.structs.replace(status, estimated_fidelity=float(f"{fidelity:.9g}"))

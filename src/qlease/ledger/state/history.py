@@ -34,6 +34,7 @@ from qlease.ledger.tables import (
     read_columns,
 )
 from qlease.model.circuit import Gate, view_int32
+from qlease.model.portable_math import sum_logs
 from qlease.model.program import CompiledProgram
 from qlease.model.testbed import ProgramNoise, Testbed
 from qlease.protocol.program_codec import view_condition_bits
@@ -269,8 +270,8 @@ class History:
         if not remotes.size:
             return self._tail.stored_log_fidelity
         fidelities = compute_fidelities(remotes, hops, links or self._describe_links(hops[0]), self._coherence_ns)
-        # Rounding keeps replicas equal whose mathematical libraries differ in the last digit.
-        return round(self._tail.stored_log_fidelity + float(np.log(fidelities).sum()), 9)
+        # Releases up to 0.7.0 stored the sum with this rounding, and their replicas may be in the same group.
+        return round(self._tail.stored_log_fidelity + sum_logs(fidelities), 9)
 
     def count_confirmed_bytes(self) -> int:
         return len(self._tail.pairs) - PAIR_ROW.size * (self._tail.unconfirmed_count or 0)

@@ -1,6 +1,5 @@
 """The life cycle of one program in a shard: its runs, leases and final state."""
 
-import math
 from collections import Counter
 from collections.abc import Collection
 from itertools import chain, pairwise, zip_longest
@@ -16,6 +15,7 @@ from qlease.ledger.state.records import LiveProgramRecord, OpenPair, RunRecord
 from qlease.ledger.stored.blob_store import PROGRAM_BLOB, BlobStore, is_migrated
 from qlease.ledger.stored.programs import ProgramStore
 from qlease.ledger.tables import pack_pair_rows
+from qlease.model.portable_math import compute_exp
 from qlease.model.program import Placement, PointRange, ProgramState, ProgramStatus
 from qlease.model.testbed import Testbed
 from qlease.protocol.layout import Layout
@@ -273,7 +273,7 @@ class Program:
         """Every remote operation counts, unless the sampler has committed the value of those that the shots ran."""
         if self.record.fidelity is not None:
             return self.record.fidelity
-        return math.exp(self.history.compute_log_fidelity() / self.compiled.executions)
+        return float(compute_exp(self.history.compute_log_fidelity() / self.compiled.executions))
 
     def _compute_physical_time_s(self) -> float | None:
         """A replica that had a migrated program in a snapshot lacks its first times, so no replica reports them."""
