@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from qlease.analysis.virtual import start_simulation
 from qlease.cluster.options import count_usable_cores
+from qlease.compiler.context import build_compile_context
 from qlease.compiler.pipeline import compile_submission
 from qlease.forecast.runs import forecast_program
 from qlease.model.errors import ProgramRefusedError
@@ -137,7 +138,7 @@ def compare_with_runs(case, run_count=1):
     for seed in range(run_count):
         cluster = start_simulation(case.testbed, case.settings, seed)
         if not seed:
-            program = compile_submission(case.submission, cluster.testbed, case.settings.correction_mode)
+            program = compile_submission(case.submission, cluster.testbed, build_compile_context(cluster.layout))
             forecast = estimate_program(cluster, program)
         job = cluster.submit(program)
         assert cluster.run_until_done(600 * SECOND)
@@ -155,7 +156,7 @@ def measure_deadline_share(case, min_deadline_s):
     cluster = SimulatedCluster(build_layout(case.testbed, coordinator_count=1, settings=case.settings))
     cluster.run_until(cluster.testbed.scale(SECOND))
     submission = replace(case.submission, deadline_s=100 * min_deadline_s)
-    program = compile_submission(submission, cluster.testbed, case.settings.correction_mode)
+    program = compile_submission(submission, cluster.testbed, build_compile_context(cluster.layout))
     for step in range(150):
         job = cluster.submit(replace(program, demand=replace(program.demand, deadline_s=min_deadline_s * 1.03**step)))
         assert cluster.run_until_done(600 * SECOND)

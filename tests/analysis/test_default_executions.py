@@ -1,22 +1,29 @@
 """How many executions a program gets without `executions`, and that each of them is like a program of its own."""
 
 import json
+from unittest import mock
 
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from qlease.analysis.rerun import list_differences, rerun_record
 from qlease.analysis.virtual import VirtualCluster, start_simulation
 from qlease.client.records.record import load_record
+from qlease.compiler.context import CompileContext
 from qlease.compiler.executions import count_executions
 from qlease.compiler.pipeline import compile_batch, compile_submission
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Submission
-from qlease.model.testbed import BUILT_IN_TESTBEDS, ProcessorOverride, Testbed, TestbedSpec
+from qlease.model.repetition import extract_repetition
+from qlease.model.settings import Settings
+from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride, ProcessorOverride, Testbed, TestbedSpec
 from qlease.model.time_units import SECOND
-from qlease.protocol.catalog_api import EstimateProgram
+from qlease.protocol.catalog_api import EstimateProgram, ExcludedDevices
 from qlease.protocol.estimates import AdmissionEstimate
+from qlease.protocol.versions import RELEASE_0_8_VERSION
+from qlease.scheduler.policy import PlacementPolicy
 from qlease.workloads.profiles import profile_submission
 
 HEADER = 'OPENQASM 3; include "stdgates.inc"; qubit[2] q; bit[2] c;'
@@ -24,6 +31,21 @@ BELL = f"{HEADER} h q[0]; cx q[0], q[1]; c = measure q;"
 ROTATION = f"{HEADER} input float theta; ry(theta) q[0]; cx q[0], q[1]; c = measure q;"
 ION = BUILT_IN_TESTBEDS["trapped-ion"]
 PAIR = TestbedSpec(processor_count=2, links=((0, 1),), initial_fidelity=1, t1_ms=50, t2_ms=50)
+LINE = TestbedSpec(4, ((0, 1), (1, 2), (2, 3)), memory_coherence_ms=100)
+RING = replace(LINE, links=(*LINE.links, (0, 3)))
+REPEATER_CHAIN = replace(LINE, processor_overrides=tuple(ProcessorOverride(index, data_qubits=0) for index in (1, 2)))
+GHZ = (
+    'OPENQASM 3; include "stdgates.inc"; qubit[8] q; bit[8] c; h q[0];'
+    "for int i in [0:6] { cx q[i], q[i + 1]; } c = measure q;"
+)
+SWEPT_GHZ = GHZ.replace("c = measure", "input float theta; rz(theta) q[0]; c = measure")
+
+
+def assert_means_match(single_values, mean):
+    """`mean` is over at least as many executions as `single_values` has."""
+    assert mean == pytest.approx(
+        np.mean(single_values), abs=3 * np.std(single_values) * (2 / len(single_values)) ** 0.5
+    )
 
 
 def compile_source(source, testbed=ION, **fields):
@@ -155,3 +177,76 @@ def test_record_of_version_2_keeps_its_single_execution(tmp_path, is_batch):
         )
         path.write_bytes(msgspec.json.encode(manifest | {"version": 2}))
     assert not list_differences(record, rerun_record(load_record(tmp_path)))
+
+
+def test_executions_follow_the_route_through_repeaters():
+    unpinned = compile_source(BELL, REPEATER_CHAIN)
+    assert unpinned.executions == compile_source(BELL, REPEATER_CHAIN, partition=(0, 3), pinned=True).executions > 50
+    assert unpinned.demand.barrier_ns
+
+
+@pytest.mark.parametrize(
+    ("spec", "context"),
+    [
+        (replace(RING, link_overrides=(LinkOverride((0, 1), initial_fidelity=0.7),)), CompileContext()),
+        (replace(RING, link_overrides=(LinkOverride((0, 1), success_probability=0.0002),)), CompileContext()),
+        (RING, CompileContext(excluded_devices=ExcludedDevices(links=frozenset({(0, 1)})))),
+    ],
+    ids=["poor link", "slow link", "drained link"],
+)
+def test_executions_follow_a_detour(spec, context):
+    submission = Submission(BELL, partition=(0, 1), pinned=True)
+    assert compile_submission(submission, Testbed(RING)).executions == 1
+    assert compile_submission(submission, Testbed(spec), context).executions > 20
+
+
+def test_executions_follow_the_placement_policy():
+    class EndsPolicy(PlacementPolicy):
+        def choose_processors(self, request):
+            return [0, 2]
+
+    context = CompileContext(Settings(placement=f"{__name__}:EndsPolicy"))
+    with mock.patch(f"{__name__}.EndsPolicy", EndsPolicy, create=True):
+        assert compile_submission(Submission(BELL), Testbed(RING), context).executions > 20
+
+
+def test_program_without_a_route_in_service_gets_the_executions_of_all_devices():
+    context = CompileContext(excluded_devices=ExcludedDevices(processors=frozenset({1})))
+    assert compile_submission(Submission(BELL), Testbed(REPEATER_CHAIN), context).executions > 50
+
+
+@pytest.mark.parametrize("fields", [{}, {"purification_rounds": 1, "partition": (0, 1) * 4}], ids=["hops", "rounds"])
+def test_fidelity_does_not_depend_on_shots(fields):
+    cluster, options = VirtualCluster(LINE, seed=1), {"partition": (0, 3) * 4, "pinned": True, **fields}
+    singles = [cluster.submit(GHZ, shots=1, **options).result() for _ in range(40)]
+    repeated = cluster.submit(GHZ, shots=4096 if fields else 512, **options).result()
+    assert {status.executions for status in singles} == {1}
+    assert repeated.executions >= 40
+    assert_means_match([status.estimated_fidelity for status in singles], repeated.estimated_fidelity)
+
+
+def test_fidelity_does_not_depend_on_the_points_of_a_batch():
+    cluster, options = VirtualCluster(LINE, seed=1), {"partition": (0, 3) * 4, "pinned": True, "shots": 1}
+    singles = [cluster.submit_batch(SWEPT_GHZ, {"theta": [0.0]}, **options).result() for _ in range(40)]
+    (program,) = cluster.submit_batch(SWEPT_GHZ, {"theta": [0.0] * 80}, **options).result().programs
+    assert_means_match([batch.programs[0].estimated_fidelity for batch in singles], program.estimated_fidelity)
+
+
+@pytest.mark.parametrize("spec", [ION, RING], ids=["barriers", "overlap"])
+def test_one_repetition_of_a_batch_has_the_demand_of_one_execution(spec):
+    source = f"{HEADER} input float t; ry(t) q[0]; cx q[0], q[1]; c[0] = measure q[0]; if (c[0]) h q[1]; c = measure q;"
+    submission = Submission(source, bindings={"t": (0.1,) * 7}, partition=(0, 1))
+    single = compile_submission(replace(submission, bindings={"t": (0.1,)}, executions=1), Testbed(spec)).demand
+    program = compile_submission(submission, Testbed(spec))
+    assert program.demand.repetition_count == program.executions >= 7
+    extracted = extract_repetition(program.demand)
+    assert extracted.correction_depth == pytest.approx(single.correction_depth)
+    ignored = dict.fromkeys(("sampling_cost_s", "output_bytes", "overlap", "correction_depth"))
+    assert replace(extracted, **ignored) == replace(single, **ignored)
+
+
+def test_demand_has_no_new_field_under_the_version_of_release_0_7():
+    submission = Submission(sources=(BELL, BELL))
+    for version, expected in ((9, set()), (RELEASE_0_8_VERSION, {"repetition_count", "sequential_batch_id"})):
+        programs = compile_batch(submission, Testbed(ION), 2, CompileContext(protocol_version=version), batch_id="1")
+        assert msgspec.to_builtins(programs[1].demand).keys() & {"repetition_count", "sequential_batch_id"} == expected

@@ -11,7 +11,8 @@ import qlease
 from qlease.analysis.sweep import run_sweep
 from qlease.analysis.virtual import VirtualCluster
 from qlease.client.qiskit import estimation
-from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride, TestbedSpec
+from qlease.model.settings import Settings
+from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride, ProcessorOverride, TestbedSpec
 
 REPETITION_COUNT = 40
 MAX_SCATTER_FACTOR = 1.5
@@ -82,6 +83,35 @@ def test_counts_have_their_binomial_error_with_retries_and_rounds(fields, hop_co
     options = {"partition": [0, hop_count], "pinned": True, "shots": shots, **options}
     results = [cluster.submit(circuit, **options).result() for _ in range(REPETITION_COUNT)]
     assert_scatter_is_binomial([result.counts for result in results], shots)
+
+
+@pytest.mark.parametrize(
+    ("fields", "options"),
+    [
+        ({"processor_overrides": (ProcessorOverride(1, data_qubits=0),), "links": ((0, 1), (1, 2))}, {}),
+        ({"link_overrides": (LinkOverride((0, 2), initial_fidelity=0.7),)}, {"partition": [0, 2], "pinned": True}),
+    ],
+    ids=["repeater", "poor link"],
+)
+def test_counts_have_their_binomial_error_on_a_route_that_the_scheduler_lengthens(fields, options):
+    testbed = TestbedSpec(3, **{"links": ((0, 1), (1, 2), (0, 2)), "memory_coherence_ms": 10, **fields})
+    cluster, circuit = VirtualCluster(testbed, seed=1), measure_in_x_basis(build_bell_pair()).assign_parameters([0])
+    results = [cluster.submit(circuit, shots=64, **options).result() for _ in range(REPETITION_COUNT)]
+    assert all(result.consumed_pair_count == 2 * result.executions for result in results)
+    assert_scatter_is_binomial([result.counts for result in results], 64)
+
+
+@pytest.mark.parametrize("policy", ["reserve-ahead", "greedy"])
+def test_concurrent_gates_get_the_executions_that_their_recorded_fidelities_need(policy):
+    circuit = QuantumCircuit(16)
+    circuit.cx(range(8), range(8, 16))
+    circuit.measure_all()
+    cluster = VirtualCluster(TestbedSpec(3, ((0, 1), (1, 2))), settings=Settings(policy=policy), seed=1)
+    record = cluster.submit(circuit, partition=[0] * 8 + [2] * 8, pinned=True, shots=20_000).fetch_record()
+    # The statistic is whether a shot has no pair error.
+    fidelities = record.result_table.to_pandas().groupby("execution")["fidelity"].prod()
+    correlation = fidelities.var() / (fidelities.mean() * (1 - fidelities.mean()))
+    assert 1.1 < 1 + correlation * (20_000 / len(fidelities) - 1) < 1.6
 
 
 @pytest.mark.parametrize(("testbed", "partition", "shots"), CASES.values(), ids=CASES)

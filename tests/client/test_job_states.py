@@ -26,3 +26,11 @@ def test_drained_processor_suspends_its_pinned_program():
         status = client.get_cluster_status()
         assert {node["state"] for node in status["services"]} == {"up"}
         assert not job.cancel().is_suspended
+
+
+def test_default_executions_follow_the_detour_around_a_drained_link():
+    options = {"partition": [0, 1], "pinned": True, "shots": 32, "noise": {"memory_coherence_ms": 10}}
+    with qlease.LocalCluster("small") as client:
+        assert client.submit("CX 0 1\nM 0 1\n", **options).result().executions == 1
+        client.drain_link((0, 1))
+        assert client.submit("CX 0 1\nM 0 1\n", **options).result().executions > 8

@@ -7,6 +7,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from qlease.compiler.context import build_compile_context
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.settings import Settings
@@ -100,7 +101,7 @@ def start_mix(seed, time_scale=None):
     total_estimate_s = 0
     for index in range(random.choice((1, 3, 6, 12))):
         program = draw_program(random, testbed.processor_count)
-        demand = compile_submission(program.submission, cluster.testbed, settings.correction_mode).demand
+        demand = compile_submission(program.submission, cluster.testbed, build_compile_context(cluster.layout)).demand
         try:
             estimate_s = cluster.call(cluster.groups[0], EstimateProgram(demand), AdmissionEstimate).duration_s
         except ProgramRefusedError:

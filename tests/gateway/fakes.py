@@ -16,7 +16,7 @@ from qlease.ledger.stored.pages import PAGE_ROW_COUNT
 from qlease.model.errors import ConflictError, NotFoundError, UnavailableError
 from qlease.model.program import FINAL_STATES, Placement, PointRange, ProgramStatus
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.protocol.catalog_api import Credentials, MapProgress, Retention, User
+from qlease.protocol.catalog_api import Credentials, ExcludedDevices, MapProgress, Retention, User
 from qlease.protocol.estimates import AdmissionEstimate, RunForecast, RuntimeCosts
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS, StoredRefusal
 from qlease.protocol.program_codec import decode_summary
@@ -94,6 +94,7 @@ class FakeCluster:
         self.interceptors = {}
         self.unreachable_replicas = set()
         self.unreachable_shards = []
+        self.excluded_devices = ExcludedDevices()
         self.status = build_cluster_status(layout)
         self.line_padding = 0
         self.retention = Retention()
@@ -165,6 +166,9 @@ class FakeCluster:
 
     async def _list_unreachable_shards(self, request, replicas):
         return self.unreachable_shards
+
+    async def _get_excluded_devices(self, request, replicas):
+        return self.excluded_devices
 
     async def _list_users(self, request, replicas):
         return list(self.users.values())

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from qlease.compiler.graph import repeat_demand
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.program import Submission
+from qlease.model.repetition import repeat_demand
 from qlease.model.testbed import ProcessorOverride
 from qlease.protocol.catalog_api import EstimateProgram
 from qlease.protocol.estimates import AdmissionEstimate

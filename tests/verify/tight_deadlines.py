@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from qlease.compiler.context import build_compile_context
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.program import Submission
 from qlease.model.time_units import SECOND
@@ -15,7 +16,7 @@ def build_submission(hop_count, width, depth, local_layer_count=0, first_process
 
 
 def submit_with_tightest_deadline(cluster, submission):
-    program = compile_submission(submission, cluster.testbed, cluster.layout.settings.correction_mode)
+    program = compile_submission(submission, cluster.testbed, build_compile_context(cluster.layout))
     for step in range(200):
         demand = replace(program.demand, deadline_s=0.02 * 1.04**step)
         job = cluster.submit(replace(program, demand=demand))

@@ -4,6 +4,7 @@ import msgspec
 
 from qlease.analysis.trial import Trial, TrialResult, summarize_outcomes
 from qlease.analysis.virtual import start_simulation
+from qlease.compiler.context import build_compile_context
 from qlease.compiler.pipeline import compile_submission
 from qlease.compiler.submission import validate_submission
 from qlease.model.errors import ProgramRefusedError, QleaseError
@@ -47,7 +48,7 @@ def _compile_job(
     submission: Submission, cluster: SimulatedCluster, last: dict[bytes, CompiledProgram]
 ) -> CompiledProgram:
     validate_submission(submission)
-    corrections = cluster.layout.settings.correction_mode
-    key = msgspec.msgpack.encode((msgspec.structs.replace(submission, seed=None), cluster.layout.testbed, corrections))
-    _programs[key] = program = last.get(key) or compile_submission(submission, cluster.testbed, corrections)
+    context = build_compile_context(cluster.layout)
+    key = msgspec.msgpack.encode((msgspec.structs.replace(submission, seed=None), cluster.layout.testbed, context))
+    _programs[key] = program = last.get(key) or compile_submission(submission, cluster.testbed, context)
     return msgspec.structs.replace(program, seed=submission.seed)

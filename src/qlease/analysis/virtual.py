@@ -14,6 +14,7 @@ from qlease.client.sources import CircuitInput
 from qlease.client.submissions import BatchInput, Bindings, SubmissionOptions, build_batch_submission, build_submission
 from qlease.client.testbed_choice import TestbedChoice, TestbedInput, choose_testbed
 from qlease.cluster.options import ClusterOptions, build_default_settings
+from qlease.compiler.context import build_compile_context
 from qlease.compiler.pipeline import compile_batch
 from qlease.devices.worker import Worker
 from qlease.model.batch import MAX_PROGRAMS, BatchStatus, build_batch_status
@@ -141,7 +142,8 @@ class VirtualCluster(Runner):
         submission, cluster = self._prepare_run(build_batch_submission(circuit, bindings, **options))
         settings = cluster.layout.settings
         max_count = max(1, min(MAX_PROGRAMS, settings.max_running_programs + settings.max_queued_programs // 2))
-        programs = compile_batch(submission, cluster.testbed, max_count, settings.correction_mode)
+        context, batch_id = build_compile_context(cluster.layout), derive_program_id(_USER_NAME, "0")
+        programs = compile_batch(submission, cluster.testbed, max_count, context, batch_id=batch_id)
         timeout_ns = max(READ_TIMEOUT_NS, cluster.testbed.scale(READ_TIMEOUT_NS))
         cluster.client.run_task(_submit_programs(cluster, programs), timeout_ns)
         self._finish_run(cluster)

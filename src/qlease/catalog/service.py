@@ -31,9 +31,11 @@ from qlease.protocol.catalog_api import (
     CheckAdmission,
     CreateUser,
     EstimateProgram,
+    ExcludedDevices,
     GetArchivePolicy,
     GetClusterStatus,
     GetCredentials,
+    GetExcludedDevices,
     GetMap,
     GetMapProgress,
     GetMemoryLimit,
@@ -81,6 +83,7 @@ _Request = (
     | GetCredentials
     | ListUsers
     | ListUnreachableShards
+    | GetExcludedDevices
     | SchedulerRequest
     | SyncRegion
     | RenewAdmissions
@@ -272,6 +275,9 @@ class CatalogService(ReplicatedService):
                 self.read(reply, lambda: sorted(self.state.users.values(), key=lambda user: user.name))
             case ListUnreachableShards(include_congested):
                 reply.send(leader.list_unreachable_shards(include_congested))
+            case GetExcludedDevices():
+                processors, links = leader.devices.excluded
+                reply.send(ExcludedDevices(processors, frozenset(leader.testbed.links[link].ends for link in links)))
             case CheckAdmission() | AdmitProgram() | AdmitBatch() | EstimateProgram():
                 if leader.scheduler is None:
                     raise UnavailableError("the gateway lacks the cluster map with the regional schedulers")

@@ -9,11 +9,11 @@ import math
 import msgspec
 
 from qlease.compiler import limits
-from qlease.compiler.graph import repeat_demand
 from qlease.model.batch import MAX_PROGRAMS
 from qlease.model.circuit import Points
 from qlease.model.errors import LimitExceededError, ProgramRefusedError
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram
+from qlease.model.repetition import repeat_demand
 from qlease.model.time_units import SECOND
 from qlease.sampler.planning.plan import EXPLICIT_BUDGET_S, MAX_COUNTS_BYTES, TWIRLING_ADVICE, compute_counts_bytes
 

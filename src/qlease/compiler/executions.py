@@ -9,15 +9,17 @@ from typing import NamedTuple
 
 import msgspec
 
-from qlease.compiler.graph import repeat_demand
-from qlease.compiler.hop_cost import estimate_max_hop_count
+from qlease.compiler.context import CompileContext
+from qlease.compiler.idle_routes import IdleRoutes
 from qlease.compiler.limits import MAX_EXECUTIONS
 from qlease.compiler.wait_model import estimate_shot_correlation
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Demand
+from qlease.model.repetition import repeat_demand
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import SECOND
 from qlease.protocol.pacing import estimate_barrier_ns
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.sampler.planning.plan import DEFAULT_SHOTS
 
 # The variance of any count over its binomial variance. The standard errors are then within factors of 1.22 and 1.41.
@@ -28,39 +30,56 @@ DEFAULT_DURATION_S = 300
 
 
 class ExecutionPlan(NamedTuple):
-    """`max_shots` fit the limits on executions, and `note` says so if the default shots do not."""
+    """`max_shots` fit the limits on executions, and `note` says so if the default shots do not.
+
+    `can_mark_repetitions` is whether the cluster's protocol version has `Demand.repetition_count`.
+    """
 
     shot_correlation: float
     max_shots: int
     barrier_ns: int
     note: str | None
+    can_mark_repetitions: bool = False
 
-    def repeat_program(self, program: CompiledProgram, shots: int) -> CompiledProgram:
+    def repeat_program(self, program: CompiledProgram, shots: int, is_batch: bool) -> CompiledProgram:
         """Return `program`, which has one execution, with as many as `shots` need."""
         count = count_executions(shots, self.shot_correlation)
-        barrier_ns = self.barrier_ns if shots and (count > 1 or program.circuit.points) else 0
+        if not shots or (count == 1 and not is_batch):
+            return program
 
         def repeat(demand: Demand) -> Demand:
-            if barrier_ns:
-                demand = msgspec.structs.replace(demand, barrier_ns=barrier_ns, overlap=None)
+            if self.can_mark_repetitions:
+                demand = msgspec.structs.replace(demand, repetition_count=1)
+            if self.barrier_ns:
+                demand = msgspec.structs.replace(demand, barrier_ns=self.barrier_ns, overlap=None)
             return repeat_demand(demand, count)
 
-        if count == 1 and not barrier_ns:
-            return program
         source_demand = program.source_demand and repeat(program.source_demand)
         return msgspec.structs.replace(
             program, executions=count, demand=repeat(program.demand), source_demand=source_demand
         )
 
 
-def plan_executions(program: CompiledProgram, shots: int | None, testbed: Testbed) -> ExecutionPlan:
-    """Return the plan for `program`, which has one execution. Raise `ProgramRefusedError` if `shots` do not fit."""
+def plan_executions(
+    program: CompiledProgram, shots: int | None, testbed: Testbed, cluster_testbed: Testbed, context: CompileContext
+) -> ExecutionPlan:
+    """Return the plan for `program`, which has one execution. Raise `ProgramRefusedError` if `shots` do not fit.
+
+    `testbed` is `cluster_testbed` with the program's `noise`.
+    """
     demand, requested_shots = program.demand, DEFAULT_SHOTS if shots is None else shots
     if program.ideal or not requested_shots:
         return ExecutionPlan(0.0, requested_shots, 0, None)
-    correlation = estimate_shot_correlation(demand, testbed)
-    # A qubit that starts the next execution early would relax while it waits for the others to finish this one.
-    barrier_ns = estimate_barrier_ns(testbed, demand) if testbed.has_relaxation else 0
+    routes, correlation, barrier_ns = IdleRoutes(), 0.0, 0
+    if demand.edges:
+        # The planner needs SciPy, which takes a quarter of a second to import.
+        from qlease.compiler.idle_planner import get_idle_planner
+
+        routes = get_idle_planner(cluster_testbed, context).find_routes(demand)
+    if is_noise_wait_dependent(routes, testbed):
+        correlation = estimate_shot_correlation(demand, routes, testbed, context.settings)
+        barrier_ns = estimate_barrier_ns(testbed, demand)
+    can_mark_repetitions = context.protocol_version >= RELEASE_0_8_VERSION
     max_counts = {
         f"{MAX_EXECUTIONS:,} executions": MAX_EXECUTIONS,
         f"{MAX_TOTAL_OPERATIONS:,} operations": MAX_TOTAL_OPERATIONS // demand.operation_count,
@@ -71,7 +90,7 @@ def plan_executions(program: CompiledProgram, shots: int | None, testbed: Testbe
         max_counts[f"{budget_ns / SECOND:g} s without explicit `shots`"] = max(budget_ns // execution_ns, 1)
     limit, max_count = min(max_counts.items(), key=lambda item: item[1])
     if (count := count_executions(requested_shots, correlation)) <= max_count:
-        return ExecutionPlan(correlation, requested_shots, barrier_ns, None)
+        return ExecutionPlan(correlation, requested_shots, barrier_ns, None, can_mark_repetitions)
     max_shots = max(
         max_count * _count_shared_shots(correlation, MAX_VARIANCE_RATIO),
         _count_shared_shots(correlation, MAX_SINGLE_EXECUTION_VARIANCE_RATIO),
@@ -85,21 +104,36 @@ def plan_executions(program: CompiledProgram, shots: int | None, testbed: Testbe
             f"too many executions: {reason}; request at most {max_shots:,} shots, or set `executions` to accept "
             "counts that scatter more"
         )
-    return ExecutionPlan(correlation, max_shots, barrier_ns, f"shots reduced to {max_shots:,}: {reason}")
+    note = f"shots reduced to {max_shots:,}: {reason}"
+    return ExecutionPlan(correlation, max_shots, barrier_ns, note, can_mark_repetitions)
+
+
+def is_noise_wait_dependent(routes: IdleRoutes, testbed: Testbed) -> bool:
+    """Return whether waits change the noise of a program with `routes`. If so, its executions must not overlap.
+
+    Data qubits relax while they wait. A pair decays while it waits for another hop or for a purification round.
+    """
+    return testbed.has_relaxation or routes.hop_count > 1 or routes.round_count > 0
 
 
 def is_noise_load_dependent(program: CompiledProgram, testbed: Testbed) -> bool:
-    """Return whether copies of `program` that run side by side would get different noise.
+    """Return whether a batch's `program`, which has default executions, gets other noise beside further programs.
 
-    They lengthen each other's waits for pairs, take detours on routes of several hops, and get different devices.
+    Those lengthen its waits if they share its links, and move it to other devices.
     """
     demand = program.demand
     if program.ideal or not program.shots:
         return False
-    if demand.edges and (testbed.has_relaxation or estimate_max_hop_count(demand, testbed) > 1):
+    if demand.barrier_ns and demand.edges:
+        return True
+    if demand.pinned_processors is not None:
+        return False
+    devices = {(spec.noise, spec.gate_duration_ns, spec.measurement_duration_ns) for spec in testbed.processors}
+    # The round trips of its processors decide how long a qubit waits for a measured bit.
+    if demand.barrier_ns and (demand.signal_edges or len(devices) > 1):
         return True
     noises, fidelities = {spec.noise for spec in testbed.processors}, {link.initial_fidelity for link in testbed.links}
-    return demand.pinned_processors is None and max(len(noises), len(fidelities)) > 1
+    return max(len(noises), len(fidelities)) > 1
 
 
 def count_executions(shots: int, shot_correlation: float) -> int:

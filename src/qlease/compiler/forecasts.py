@@ -2,6 +2,7 @@
 
 import msgspec
 
+from qlease.compiler.context import CompileContext
 from qlease.compiler.payload import ForecastRequest
 from qlease.compiler.pipeline import compile_submission
 from qlease.compiler.submission import decode_submission
@@ -15,7 +16,7 @@ def forecast_request(request: ForecastRequest) -> RunForecast:
     testbed = Testbed(apply_noise(request.testbed, request.demand.options.noise))
     if request.program is None:
         submission = msgspec.structs.replace(decode_submission(request.body), optimize=False, shots=0, executions=1)
-        graph = compile_submission(submission, testbed, request.settings.correction_mode).graph
+        graph = compile_submission(submission, testbed, CompileContext(request.settings)).graph
         part_graphs, frame_graph = list(graph.parts), graph.frame
     else:
         sections = range(FIRST_PART_SECTION, FIRST_PART_SECTION + len(request.demand.qubit_counts))

@@ -10,7 +10,6 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 import rustworkx
 from numpy.typing import NDArray
@@ -25,21 +24,12 @@ from qlease.model.frame import CorrectionMode
 from qlease.model.graph import EVERY_PART, ProgramGraph, argsort_indices
 from qlease.model.part_graph import GATE, MEASUREMENT, REMOTE, PartGraph, Role, encode_part_graph
 from qlease.model.program import Demand, PathLength
+from qlease.model.repetition import repeat_demand
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 
 # This cap on each term of an operation's duration keeps a path of the largest program within 64 bits.
 _MAX_STEP_NS = 1 << 40
-
-_ADDITIVE_FIELDS = (
-    "operation_count",
-    "remote_operation_count",
-    "sampling_cost_s",
-    "output_bytes",
-    "source_operation_count",
-    "source_remote_operation_count",
-    *PathLength._fields,
-)
 
 Column = NDArray[np.int64]
 
@@ -171,20 +161,6 @@ def build_graph(dependencies: Dependencies) -> ProgramGraph:
         rank_operations=b"" if demand.deadline_s is None else bytes(pack_column(by_rank)),
         is_urgent=not frame.graph or bool((frame.roles & (Role.APPLIES_FRAME | Role.CORRECTS_AT_ONCE)).any()),
     )
-
-
-def repeat_demand(demand: Demand, count: int) -> Demand:
-    """Return the demand of `count` times as many executions. Their graph is the same."""
-    totals = {name: value * count for name in _ADDITIVE_FIELDS if (value := getattr(demand, name)) is not None}
-    if demand.overlap is not None:
-        totals |= {name: totals[name] - (count - 1) * value for name, value in demand.overlap._asdict().items()}
-    totals["local_path_ns"] += (count - 1) * demand.barrier_ns
-    edges, signal_edges = (
-        tuple((first, second, weight * count) for first, second, weight in rows)
-        for rows in (demand.edges, demand.signal_edges)
-    )
-    part_depths = tuple((gates * count, measurements * count) for gates, measurements in demand.part_depths)
-    return msgspec.structs.replace(demand, edges=edges, signal_edges=signal_edges, part_depths=part_depths, **totals)
 
 
 def _find_qubit_edges(circuit: Circuit, qubit_parts: Column) -> _Edges:

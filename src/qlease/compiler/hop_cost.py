@@ -6,13 +6,11 @@ The scheduler later chooses the real processors. See journal/automatic-partition
 """
 
 import functools
-import math
 
 import numpy as np
 import rustworkx
 from numpy.typing import NDArray
 
-from qlease.model.program import Demand
 from qlease.model.testbed import Testbed
 from qlease.scheduler.placement.embedding import EmbeddingProblem, improve_by_exchanges, solve_embedding
 
@@ -34,38 +32,11 @@ def reduce_hops(weights: NDArray[np.float64], parts: NDArray[np.int64], testbed:
     return parts[improve_by_exchanges(problem, np.arange(len(parts)))]
 
 
-def estimate_max_hop_count(demand: Demand, testbed: Testbed) -> int:
-    """Return the hops of the longest route that `demand`, which has an edge, gets on an idle testbed."""
-    part_count, (firsts, seconds, counts) = len(demand.qubit_counts), np.array(demand.edges).T
-    if demand.pinned_processors is not None:
-        graph = rustworkx.PyGraph()
-        graph.add_nodes_from(range(len(testbed.processors)))
-        graph.add_edges_from_no_data([link.ends for link in testbed.links])
-        ends = [(demand.pinned_processors[a], demand.pinned_processors[b]) for a, b, _ in demand.edges]
-        lengths = {
-            source: dict(rustworkx.graph_dijkstra_shortest_path_lengths(graph, source, lambda _: 1.0))
-            for source in {source for source, _ in ends}
-        }
-        # The scheduler refuses a program whose processors have no route.
-        return int(max(lengths[a].get(b, testbed.spec.processor_count) for a, b in ends))
-    if len(demand.edges) == 1:
-        return 1
-    if part_count <= MAX_PART_COUNT:
-        weights = np.zeros((part_count, part_count))
-        weights[firsts, seconds] = weights[seconds, firsts] = counts
-        if (distances := _embed_in_typical_neighborhood(weights, testbed, is_weighted=False)) is not None:
-            return int(distances[firsts, seconds].max())
-    # This is the diameter of a square grid.
-    return 2 * math.isqrt(part_count - 1)
-
-
-def _embed_in_typical_neighborhood(
-    part_weights: NDArray[np.float64], testbed: Testbed, is_weighted: bool = True
-) -> NDArray[np.float64] | None:
+def _embed_in_typical_neighborhood(part_weights: NDArray[np.float64], testbed: Testbed) -> NDArray[np.float64] | None:
     """Return the distances between the parts in the median embedding, or None if no neighborhood has capacity."""
     candidates = [
         _embed_parts(part_weights, distances)
-        for distances in _list_neighborhoods(testbed, is_weighted)
+        for distances in _list_neighborhoods(testbed)
         if len(distances) >= len(part_weights)
     ]
     candidates.sort(key=lambda distances: float((distances * part_weights).sum()))
@@ -81,14 +52,13 @@ def _embed_parts(part_weights: NDArray[np.float64], distances: NDArray[np.float6
 
 
 @functools.lru_cache(maxsize=8)
-def _list_neighborhoods(testbed: Testbed, is_weighted: bool) -> list[NDArray[np.float64]]:
+def _list_neighborhoods(testbed: Testbed) -> list[NDArray[np.float64]]:
     """Return the distances among the processors nearest to each of a few evenly spaced centers, which come first.
 
-    If `is_weighted`, a hop at a processor with more links than communication qubits counts with their ratio, because
-    its pairs are scarce.
+    A hop at a processor with more links than communication qubits counts with their ratio: its pairs are scarce.
     """
     scarcities = [
-        max(len(links) / max(processor.communication_qubits, 1), 1) if is_weighted else 1
+        max(len(links) / max(processor.communication_qubits, 1), 1)
         for links, processor in zip(testbed.neighbors, testbed.processors, strict=True)
     ]
     neighborhoods = []

@@ -2,8 +2,8 @@
 
 import msgspec
 
+from qlease.compiler.context import DEFAULT_CONTEXT, CompileContext
 from qlease.ledger.memory import estimate_program_bytes
-from qlease.model.frame import CorrectionMode
 from qlease.model.program import Demand
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
@@ -26,9 +26,10 @@ class CompileRequest(msgspec.Struct, frozen=True, array_like=True):
     body: bytes
     testbed: bytes
     max_program_count: int | None = None
-    corrections: CorrectionMode = "frame"
+    context: CompileContext = DEFAULT_CONTEXT
     max_memory_bytes: int | None = None
     is_count_exact: bool = False
+    batch_id: str = ""
 
 
 class CompileResponse(msgspec.Struct, frozen=True, array_like=True):
@@ -61,13 +62,14 @@ def encode_compile_request(
     body: bytes,
     testbed: TestbedSpec,
     max_program_count: int | None = None,
-    corrections: CorrectionMode = "frame",
+    context: CompileContext = DEFAULT_CONTEXT,
     max_memory_bytes: int | None = None,
     is_count_exact: bool = False,
+    batch_id: str = "",
 ) -> bytes:
     """Return the input of `compile_payload`. The copy of a large `body` releases the interpreter lock."""
     request = CompileRequest(
-        b"", msgspec.msgpack.encode(testbed), max_program_count, corrections, max_memory_bytes, is_count_exact
+        b"", msgspec.msgpack.encode(testbed), max_program_count, context, max_memory_bytes, is_count_exact, batch_id
     )
     # An array header of one byte is followed by the empty body of two, which becomes a "bin 32".
     encoded = msgspec.msgpack.encode(request)

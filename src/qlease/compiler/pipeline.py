@@ -3,11 +3,13 @@
 import functools
 import gc
 from collections.abc import Callable
+from typing import NamedTuple
 
 import msgspec
 
 from qlease.compiler import limits
 from qlease.compiler.batch import choose_program_count, divide_program
+from qlease.compiler.context import DEFAULT_CONTEXT, CompileContext
 from qlease.compiler.executions import is_noise_load_dependent, plan_executions
 from qlease.compiler.graph import Dependencies, analyze_dependencies, build_graph
 from qlease.compiler.limits import check_limit
@@ -20,12 +22,12 @@ from qlease.compiler.submission import decode_submission, validate_submission
 from qlease.model.batch import MAX_PROGRAMS
 from qlease.model.circuit import Circuit, Gate, Points, view_int32
 from qlease.model.errors import InvalidInputError, LimitExceededError, ProgramRefusedError, QleaseError, build_error
-from qlease.model.frame import CorrectionMode
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Submission
 from qlease.model.purification import extract_pair_noise
 from qlease.model.testbed import Testbed, TestbedSpec, build_program_testbed
 from qlease.model.testbed_file import check_coherence_times
 from qlease.protocol.program_codec import encode_program
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.sampler.planning.forecast import forecast_job
 from qlease.sampler.planning.plan import (
     DEFAULT_SHOTS,
@@ -43,37 +45,55 @@ _MAX_SHOT_LOSS_FACTOR = 2
 _CACHED_STRUCTURE_COUNT = 256
 
 
+class _Target(NamedTuple):
+    """What a circuit is compiled for. `testbed` is `cluster_testbed` with the submission's `noise`."""
+
+    testbed: Testbed
+    cluster_testbed: Testbed
+    context: CompileContext
+    is_batch: bool
+
+
 def compile_submission(
-    submission: Submission, testbed: Testbed, corrections: CorrectionMode = "frame"
+    submission: Submission, testbed: Testbed, context: CompileContext = DEFAULT_CONTEXT
 ) -> CompiledProgram:
     """Return the compiled program, or raise `InvalidInputError`, `LimitExceededError` or `ProgramRefusedError`."""
     if not submission.point_count:
-        return _compile_point(submission, _select_testbed(submission, testbed), corrections)
-    return compile_batch(submission, testbed, 1, corrections)[0]
+        return _compile_point(submission, _select_target(submission, testbed, context))
+    return compile_batch(submission, testbed, 1, context)[0]
 
 
 def compile_batch(
     submission: Submission,
     testbed: Testbed,
     max_program_count: int = MAX_PROGRAMS,
-    corrections: CorrectionMode = "frame",
+    context: CompileContext = DEFAULT_CONTEXT,
     is_count_exact: bool = False,
+    batch_id: str = "",
 ) -> list[CompiledProgram]:
-    """Return the programs that together run every point of `submission`. See `CompileRequest` for the counts."""
-    testbed = _select_testbed(submission, testbed)
+    """Return the programs that together run every point of `submission`. See `CompileRequest` for the counts.
+
+    If they would change each other's noise, they are as few as possible, and have `batch_id` as their
+    `Demand.sequential_batch_id`.
+    """
+    target = _select_target(submission, testbed, context)
     if submission.sources is not None:
-        return _compile_sources(submission, testbed, max_program_count, corrections)
-    if submission.bindings is None:
+        programs = _compile_sources(submission, target, max_program_count)
+    elif submission.bindings is not None:
+        programs = [_compile_point(submission, target)]
+    else:
         raise InvalidInputError("a batch needs `bindings`, with one value of each input for each point, or `sources`")
-    program = _compile_point(submission, testbed, corrections)
-    is_serial = submission.executions is None and is_noise_load_dependent(program, testbed)
-    program_count = max_program_count if is_count_exact else 1 if is_serial else choose_program_count(program)
-    return divide_program(program, program_count, max_program_count)
+    is_serial = submission.executions is None and any(is_noise_load_dependent(p, target.testbed) for p in programs)
+    if submission.sources is None:
+        program_count = max_program_count if is_count_exact else 1 if is_serial else choose_program_count(programs[0])
+        programs = divide_program(programs[0], program_count, max_program_count)
+    if not is_serial or len(programs) == 1 or context.protocol_version < RELEASE_0_8_VERSION:
+        return programs
+    replace = msgspec.structs.replace
+    return [replace(item, demand=replace(item.demand, sequential_batch_id=batch_id)) for item in programs]
 
 
-def _compile_sources(
-    submission: Submission, testbed: Testbed, max_program_count: int, corrections: CorrectionMode
-) -> list[CompiledProgram]:
+def _compile_sources(submission: Submission, target: _Target, max_program_count: int) -> list[CompiledProgram]:
     """Return one program for each of `submission.sources`. Together they have the limit on one program's operations."""
     programs: list[CompiledProgram] = []
     if (count := submission.point_count) > max_program_count:
@@ -83,9 +103,7 @@ def _compile_sources(
         )
     for index, source in enumerate(submission.sources or ()):
         try:
-            program = _compile_point(
-                msgspec.structs.replace(submission, source=source, sources=None), testbed, corrections
-            )
+            program = _compile_point(msgspec.structs.replace(submission, source=source, sources=None), target)
             if compute_parity_bytes(program.circuit, 1):
                 raise InvalidInputError("a batch has no detection events; submit this circuit as its own program")
         except QleaseError as error:
@@ -99,40 +117,37 @@ def _compile_sources(
     return programs
 
 
-def _select_testbed(submission: Submission, testbed: Testbed) -> Testbed:
-    """Validate `submission`, and return `testbed` with its `noise`."""
+def _select_target(submission: Submission, testbed: Testbed, context: CompileContext) -> _Target:
+    """Validate `submission`, and apply its `noise`."""
     validate_submission(submission)
+    cluster_testbed = testbed
     if submission.noise is not None:
         testbed = build_program_testbed(testbed, submission.noise)
         check_coherence_times(testbed, "noise, with the testbed's values for its omitted keys")
-    return testbed
+    return _Target(testbed, cluster_testbed, context, submission.point_count > 0)
 
 
-def _compile_point(submission: Submission, testbed: Testbed, corrections: CorrectionMode) -> CompiledProgram:
-    circuit = parse_source(submission.source, submission.bindings, testbed.spec, submission.max_iterations)
+def _compile_point(submission: Submission, target: _Target) -> CompiledProgram:
+    circuit = parse_source(submission.source, submission.bindings, target.testbed.spec, submission.max_iterations)
     if not circuit.operation_count:
         raise InvalidInputError("the circuit has no operations")
     if not has_small_structure(circuit):
-        return _compile_circuit(circuit, submission, testbed, corrections)
+        return _compile_circuit(circuit, submission, target)
     options = msgspec.msgpack.encode(
         msgspec.structs.replace(submission, source="", bindings=None, seed=None, name=None)
     )
-    program = _compile_structure(extract_structure(circuit), options, testbed, corrections)
+    program = _compile_structure(extract_structure(circuit), options, target)
     circuit = restore_angles(program.circuit, program.source_operations, circuit)
     return msgspec.structs.replace(program, circuit=circuit, seed=submission.seed, name=submission.name)
 
 
 @functools.lru_cache(maxsize=_CACHED_STRUCTURE_COUNT)
-def _compile_structure(
-    circuit: Circuit, options: bytes, testbed: Testbed, corrections: CorrectionMode
-) -> CompiledProgram:
-    return _compile_circuit(circuit, msgspec.msgpack.decode(options, type=Submission), testbed, corrections)
+def _compile_structure(circuit: Circuit, options: bytes, target: _Target) -> CompiledProgram:
+    return _compile_circuit(circuit, msgspec.msgpack.decode(options, type=Submission), target)
 
 
-def _compile_circuit(
-    circuit: Circuit, submission: Submission, testbed: Testbed, corrections: CorrectionMode
-) -> CompiledProgram:
-    executions = submission.executions or 1
+def _compile_circuit(circuit: Circuit, submission: Submission, target: _Target) -> CompiledProgram:
+    executions, testbed = submission.executions or 1, target.testbed
     check_limit(circuit.operation_count * executions, MAX_TOTAL_OPERATIONS, f"operations over {executions} executions")
     partition = choose_partition(circuit, submission, testbed)
 
@@ -142,7 +157,7 @@ def _compile_circuit(
             parts,
             executions=executions,
             testbed=testbed,
-            corrections=corrections,
+            corrections=target.context.settings.correction_mode,
             pinned_processors=partition.pinned_processors,
             deadline_s=submission.deadline_s,
         )
@@ -154,7 +169,7 @@ def _compile_circuit(
     written = analyze(circuit, partition.parts)
 
     def compile_as_written() -> CompiledProgram:
-        return _add_sampling_plan(_build_program(written, partition.parts, submission), submission, testbed)
+        return _add_sampling_plan(_build_program(written, partition.parts, submission), submission, target)
 
     rewriting = rewrite_submission(circuit, partition, submission, testbed)
     if not rewriting:
@@ -170,7 +185,7 @@ def _compile_circuit(
         source_operations=rewriting.source_operations,
         source_demand=written.demand,
     )
-    return _choose_sampled_program(rewritten, compile_as_written, submission, testbed)
+    return _choose_sampled_program(rewritten, compile_as_written, submission, target)
 
 
 def _build_program(dependencies: Dependencies, parts: tuple[int, ...], submission: Submission) -> CompiledProgram:
@@ -193,11 +208,11 @@ def _choose_sampled_program(
     rewritten: CompiledProgram,
     compile_as_written: Callable[[], CompiledProgram],
     submission: Submission,
-    testbed: Testbed,
+    target: _Target,
 ) -> CompiledProgram:
     """Return `rewritten` with its sampling plan, unless its order of operations loses most of the shots."""
     try:
-        rewritten = _add_sampling_plan(rewritten, submission, testbed)
+        rewritten = _add_sampling_plan(rewritten, submission, target)
     except ProgramRefusedError:
         return compile_as_written()
     if submission.shots is not None or rewritten.shots * _MAX_SHOT_LOSS_FACTOR >= DEFAULT_SHOTS:
@@ -214,11 +229,13 @@ def _has_record(circuit: Circuit) -> bool:
     return bool(has_measurement or has_herald or circuit.computed_bits or compute_parity_bytes(circuit, 1))
 
 
-def _add_sampling_plan(program: CompiledProgram, submission: Submission, testbed: Testbed) -> CompiledProgram:
+def _add_sampling_plan(program: CompiledProgram, submission: Submission, target: _Target) -> CompiledProgram:
     """Return `program` with its shots, and with their executions if `submission` omits those."""
+    testbed, cluster_testbed, context, is_batch = target
     shots, has_record = submission.shots, _has_record(program.circuit)
-    executions = plan_executions(program, shots, testbed) if has_record and submission.executions is None else None
-    repeated = executions.repeat_program(program, executions.max_shots) if executions else program
+    is_default = has_record and submission.executions is None
+    executions = plan_executions(program, shots, testbed, cluster_testbed, context) if is_default else None
+    repeated = executions.repeat_program(program, executions.max_shots, is_batch) if executions else program
     forecast = forecast_job(repeated, testbed)
     if has_record:
         plan = plan_sampling(forecast, repeated.executions, shots)
@@ -229,7 +246,8 @@ def _add_sampling_plan(program: CompiledProgram, submission: Submission, testbed
             plan = msgspec.structs.replace(
                 plan, shots=executions.max_shots, note=join_notes(executions.note, plan.note)
             )
-        program = repeated if plan.shots == executions.max_shots else executions.repeat_program(program, plan.shots)
+        is_reduced = plan.shots != executions.max_shots
+        program = executions.repeat_program(program, plan.shots, is_batch) if is_reduced else repeated
     output_bytes = compute_output_bytes(program.circuit, plan.shots)
     return msgspec.structs.replace(
         program,
@@ -273,10 +291,10 @@ def compile_payload(payload: bytes) -> bytes:
     try:
         submission, testbed = decode_submission(request.body), _decode_testbed(request.testbed)
         if request.max_program_count is None:
-            program = compile_submission(submission, testbed, request.corrections)
+            program = compile_submission(submission, testbed, request.context)
             return msgspec.msgpack.encode(_build_response(program))
         programs = compile_batch(
-            submission, testbed, request.max_program_count, request.corrections, request.is_count_exact
+            submission, testbed, request.max_program_count, request.context, request.is_count_exact, request.batch_id
         )
         first = _build_response(programs[0])
         if submission.sources is None:

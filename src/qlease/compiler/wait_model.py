@@ -9,28 +9,35 @@ import functools
 import math
 from collections.abc import Sequence
 
-from qlease.compiler.hop_cost import estimate_max_hop_count
-from qlease.compiler.retry_model import estimate_retries
+from qlease.compiler.idle_routes import IdleRoutes
 from qlease.model.fidelity import compute_pair_fidelity
 from qlease.model.program import Demand
+from qlease.model.settings import Settings
+from qlease.model.slots import compute_booking_limit
 from qlease.model.testbed import LinkSpec, QubitNoise, Testbed
+from qlease.model.time_units import SECOND
+
+# The gates that hold a link at once share its queue, and so do about half as many again that follow them.
+_QUEUE_FACTOR = 1.5
 
 
-def estimate_shot_correlation(demand: Demand, testbed: Testbed) -> float:
-    """Return a value from 0 to 1. It assumes the worst devices that the scheduler may choose."""
+def estimate_shot_correlation(demand: Demand, routes: IdleRoutes, testbed: Testbed, settings: Settings) -> float:
+    """Return a value from 0 to 1. Unless `demand` is pinned, it assumes the worst devices on the hops of `routes`."""
     if not demand.edges or not testbed.links:
         return 0.0
-    hop_count, links = estimate_max_hop_count(demand, testbed), _list_distinct_links(testbed)
-    if hop_count == 1 and (processors := demand.pinned_processors):
-        indices = [testbed.neighbors[processors[first]][processors[second]] for first, second, _ in demand.edges]
-        links = tuple(testbed.links[index] for index in indices)
+    hop_count, links = routes.hop_count, _list_distinct_links(testbed)
+    if demand.pinned_processors and routes.profiles:
+        links = tuple(testbed.links[index] for profile in routes.profiles for index in profile.links)
     # Given an exponential wait, the errors have a Poisson distribution. If their mean is m, the squared maximal
     # correlation of the two is m / (1 + m), and independent waits together have the largest of their values.
-    retries = estimate_retries(demand.options, links, hop_count, testbed)
-    dispersion_ns = _estimate_wait_dispersion_ns(links, hop_count, testbed) + retries.dispersion_ns
+    dispersion_ns = _estimate_wait_dispersion_ns(links, hop_count, testbed)
+    if demand.options.cutoff_ms or demand.pair_noise:
+        dispersion_ns += _estimate_retry_dispersion_ns(routes)
     error_count = _sum_error_rates(demand, testbed) * dispersion_ns
-    storage_correlation = _estimate_storage_correlation(links, hop_count, retries.round_count, testbed)
-    return min(error_count / (1 + error_count) + storage_correlation, 1.0)
+    storage_correlation = _estimate_storage_correlation(links, hop_count, routes.round_count, testbed)
+    storage_correlation *= _estimate_queue_factor(demand, routes, testbed, settings)
+    choice_correlation = max((_estimate_choice_correlation(edge, testbed) for edge in routes.edges), default=0)
+    return min(error_count / (1 + error_count) + storage_correlation + choice_correlation, 1.0)
 
 
 @functools.lru_cache(maxsize=8)
@@ -72,10 +79,16 @@ def _estimate_wait_dispersion_ns(links: Sequence[LinkSpec], hop_count: int, test
     return dispersion_ns + attempt_ns * (1 / max(probability ** (hop_count - 1), 1e-12) - 1)
 
 
-def _estimate_storage_correlation(
+def _estimate_retry_dispersion_ns(routes: IdleRoutes) -> float:
+    """The number of tries is geometric, and each round succeeds with a probability of at least 1/2."""
+    times_s = (item.pair_s * (1 - item.window_probability / (2 if item.round_count else 1)) for item in routes.profiles)
+    return SECOND * max(times_s, default=0)
+
+
+def _list_storage_times_ns(
     links: Sequence[LinkSpec], hop_count: int, round_count: int, testbed: Testbed
-) -> float:
-    """Return the correlation of one remote gate's pair error. A lone pair is measured without a random wait."""
+) -> list[float]:
+    """Return the means of the exponential terms of a lone pair's storage time. On one hop it has no random wait."""
     scale_ns = math.sqrt(max(map(_compute_generation_variance, links)))
     if round_count:
         # Even a link without random waits repeats failed rounds.
@@ -84,12 +97,52 @@ def _estimate_storage_correlation(
     # While `count` pairs wait with both halves, the next of the other hops heralds after an exponential time.
     terms_ns = [2 * count * scale_ns / (hop_count - count) for count in range(1, hop_count)]
     # A kept input waits with both halves for the other, which has half of the hop's pairs.
-    terms_ns += [scale_ns] * hop_count * (round_count > 0)
-    if not any(terms_ns):
+    return terms_ns + [scale_ns] * hop_count * (round_count > 0)
+
+
+def _estimate_storage_correlation(
+    links: Sequence[LinkSpec], hop_count: int, round_count: int, testbed: Testbed
+) -> float:
+    """Return the correlation of one remote gate's pair error."""
+    if not any(terms_ns := _list_storage_times_ns(links, hop_count, round_count, testbed)):
         return 0.0
     # Purification may leave storage as the only source of an error.
     fidelities = [1.0 if round_count else max(link.initial_fidelity for link in links)] * hop_count
     fidelity = compute_pair_fidelity(fidelities, sum(terms_ns), testbed.coherence_ns)
     # The fidelity falls by at most 3/4 per coherence time.
     variance = sum((0.75 * term_ns / testbed.coherence_ns) ** 2 for term_ns in terms_ns)
+    return _compute_variance_share(variance, fidelity)
+
+
+def _estimate_queue_factor(demand: Demand, routes: IdleRoutes, testbed: Testbed, settings: Settings) -> float:
+    """Return the factor by which the program's concurrent gates raise the storage correlation of a lone one.
+
+    One slow hop delays every gate in its queue, so their errors are correlated with each other too.
+    """
+    gate_count = min(demand.remote_operation_count - demand.remote_depth + 1, sum(demand.qubit_counts) // 2)
+    if gate_count <= 1 or not (links := {index for profile in routes.profiles for index in profile.links}):
+        return 1.0
+    if settings.policy == "greedy":
+        # Without bookings, only the slots limit the gates whose pairs wait.
+        ends = (end for index in links for end in testbed.links[index].ends)
+        return _QUEUE_FACTOR * min(gate_count, max(testbed.processors[end].communication_qubits for end in ends))
+    return min(gate_count, _QUEUE_FACTOR * max(compute_booking_limit(testbed, index) for index in links))
+
+
+def _estimate_choice_correlation(routes: Sequence[Sequence[int]], testbed: Testbed) -> float:
+    """Return the correlation of the pair error of a gate that may take any of `routes`."""
+    if len(routes) == 1:
+        return 0.0
+    fidelities = []
+    for route in routes:
+        links = [testbed.links[index] for index in testbed.list_route_links(route)]
+        storage_ns = sum(_list_storage_times_ns(links, len(links), 0, testbed))
+        initial_fidelities = (link.initial_fidelity for link in links)
+        fidelities.append(compute_pair_fidelity(initial_fidelities, storage_ns, testbed.coherence_ns))
+    lowest, highest = min(fidelities), max(fidelities)
+    return _compute_variance_share(((highest - lowest) / 2) ** 2, (highest + lowest) / 2)
+
+
+def _compute_variance_share(variance: float, fidelity: float) -> float:
+    """Return the share of a pair error's variance that a `variance` of its fidelity causes."""
     return variance / (fidelity * (1 - fidelity)) if fidelity < 1 else 0.0

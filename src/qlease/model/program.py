@@ -4,7 +4,7 @@ import hashlib
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from qlease.model.circuit import Circuit
 from qlease.model.graph import ProgramGraph
@@ -130,6 +130,8 @@ class Demand(msgspec.Struct, frozen=True):
     `phase_factor` lengthens the estimate of a program with a deadline whose load on the links varies over time.
     Unless `barrier_ns` is 0, an execution is leased only once the previous one has committed. That takes about so long,
     and `local_path_ns` includes it.
+    With `repetition_count`, the program has that many default executions, and is placed and routed like one of them.
+    The programs with one `sequential_batch_id` run one at a time. Both need `RELEASE_0_8_VERSION`.
     """
 
     qubit_counts: tuple[int, ...]
@@ -155,6 +157,8 @@ class Demand(msgspec.Struct, frozen=True):
     options: RunOptions = RunOptions()
     # Only with `min_pair_fidelity` or purification, whose scheduling depends on it.
     pair_noise: PairNoise | None = None
+    repetition_count: int | UnsetType = UNSET
+    sequential_batch_id: str | UnsetType = UNSET
 
     @property
     def correction_wait_count(self) -> float:

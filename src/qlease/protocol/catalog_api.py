@@ -108,6 +108,17 @@ class ListUnreachableShards(CatalogRequest, frozen=True):
     include_congested: bool = False
 
 
+class GetExcludedDevices(CatalogRequest, frozen=True):
+    """-> ExcludedDevices. It needs `RELEASE_0_8_VERSION`."""
+
+
+class ExcludedDevices(msgspec.Struct, frozen=True):
+    """The processors, and the ends of the links, that are down or drained."""
+
+    processors: frozenset[int] = frozenset()
+    links: frozenset[tuple[int, int]] = frozenset()
+
+
 class CheckAdmission(CatalogRequest, frozen=True):
     """Refuse before compilation if no program of `user` would be admitted now -> None.
 

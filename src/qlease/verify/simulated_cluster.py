@@ -17,6 +17,7 @@ from qlease.catalog.service import CatalogService
 from qlease.catalog.status import ClusterStatus
 from qlease.cluster.config import list_replica_groups
 from qlease.cluster.deployment.repair import plan_repair
+from qlease.compiler.context import build_compile_context
 from qlease.compiler.pipeline import compile_submission
 from qlease.devices.relay import Relay
 from qlease.devices.worker import Worker
@@ -195,10 +196,8 @@ class SimulatedCluster:
 
         A refusal ends up in `job.refusal`. With `follow_results` the job records every result as it is acknowledged.
         """
-        corrections = self.layout.settings.correction_mode
-        compiled = (
-            compile_submission(program, self.testbed, corrections) if isinstance(program, Submission) else program
-        )
+        context = build_compile_context(self.layout)
+        compiled = compile_submission(program, self.testbed, context) if isinstance(program, Submission) else program
         key = str(len(self.jobs))
         program_id = derive_program_id(user, key)
         request = (msgspec.json.encode(program), key) if self._has_gateways else None

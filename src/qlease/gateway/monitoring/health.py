@@ -1,6 +1,7 @@
 """The cluster's status and replica health, fetched once for all the requests that ask at about the same time."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from typing import Any, Generic, TypeVar
 
@@ -9,10 +10,11 @@ import msgspec
 from qlease.catalog.status import ClusterStatus
 from qlease.gateway.backend import Backend, mark_exception_retrieved
 from qlease.model.errors import ConflictError, QleaseError, UnavailableError
-from qlease.protocol.catalog_api import GetClusterStatus, ListUnreachableShards
+from qlease.protocol.catalog_api import ExcludedDevices, GetClusterStatus, GetExcludedDevices, ListUnreachableShards
 from qlease.protocol.layout import Layout, get_coordinator, get_node_index, get_role
 from qlease.protocol.low_disk import describe_low_disks
 from qlease.protocol.outage import StorageStatus, describe_group_outage, is_unwritable
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.raft.service import GetReplicaStatus, ReplicaStatus
 
 T = TypeVar("T")
@@ -25,6 +27,8 @@ MAX_SHARD_LIST_AGE_S = 1.0
 # Many gateways keep the list longer, so that together they ask the catalog's leader at most this often.
 MAX_SHARD_LISTS_PER_SECOND = 25
 SHARD_LIST_TIMEOUT_S = 0.25
+# The answer to a drain waits until every gateway's excluded devices are newer, so those are kept for a shorter time.
+_DEVICE_LIST_AGE_SHARE = 0.25
 
 
 class ReplicaHealth(msgspec.Struct, frozen=True, kw_only=True):
@@ -75,6 +79,10 @@ def compute_shard_list_age_s(layout: Layout) -> float:
     return max(MAX_SHARD_LIST_AGE_S, len(layout.list_gateways()) / MAX_SHARD_LISTS_PER_SECOND)
 
 
+def compute_device_list_age_s(layout: Layout) -> float:
+    return _DEVICE_LIST_AGE_SHARE * compute_shard_list_age_s(layout)
+
+
 class HealthMonitor:
     """Asks only on demand, so an idle gateway sends nothing."""
 
@@ -85,6 +93,8 @@ class HealthMonitor:
         replica_count = sum(map(len, backend.shard_replicas))
         self.replicas = SharedFetch(self._probe_replicas, max(MAX_AGE_PER_REPLICA_S * replica_count, MAX_STATUS_AGE_S))
         self._unreachable_shards = SharedFetch(self._fetch_unreachable_shards, compute_shard_list_age_s(backend.layout))
+        self.excluded_devices = SharedFetch(self._fetch_excluded_devices, compute_device_list_age_s(backend.layout))
+        self._last_excluded_devices = ExcludedDevices()
 
     async def is_shard_unreachable(self, shard: int, include_congested: bool = False) -> bool:
         """Return whether the catalog says so now. Without its prompt answer, a shard counts as reachable."""
@@ -134,6 +144,15 @@ class HealthMonitor:
                 return await self._backend.call_catalog(ListUnreachableShards(include_congested), list[int])
         except (TimeoutError, UnavailableError):
             return []
+
+    async def _fetch_excluded_devices(self) -> ExcludedDevices:
+        """Without the catalog's prompt answer, return its last one."""
+        with contextlib.suppress(TimeoutError, UnavailableError):
+            if self._backend.layout.protocol_version >= RELEASE_0_8_VERSION:
+                async with asyncio.timeout(SHARD_LIST_TIMEOUT_S):
+                    devices = await self._backend.call_catalog(GetExcludedDevices(), ExcludedDevices)
+                self._last_excluded_devices = devices
+        return self._last_excluded_devices
 
     async def _probe_replicas(self) -> list[ReplicaHealth]:
         groups = [self._backend.catalog_replicas, *self._backend.shard_replicas]

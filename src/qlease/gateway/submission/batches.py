@@ -53,7 +53,7 @@ class BatchSubmitter:
         # A batch must fit the user's quota of active programs, and should leave capacity in the queue for other users.
         capacity = layout.settings.max_running_programs + layout.settings.max_queued_programs // 2
         max_count = max(1, min(user.max_active_programs or MAX_PROGRAMS, MAX_PROGRAMS, capacity))
-        compiled = await submitter.compile_batch(attempt.request, max_count)
+        compiled = await submitter.compile_batch(attempt, max_count)
         attempts = _list_attempts(attempt, len(compiled))
         for shard in {layout.get_shard(item.program_id) for item in attempts}:
             if await self._health.is_shard_unreachable(shard):
@@ -91,7 +91,7 @@ class BatchSubmitter:
         attempts = _list_attempts(attempt, len(members.ids))
         await self._collect_members(members, attempts[1:], map(submitter.find_program, attempts[1:]))
         if uncreated_ids := set(members.list_uncreated_ids()):
-            compiled = await submitter.compile_batch(attempt.request, len(attempts), is_accepted=True)
+            compiled = await submitter.compile_batch(attempt, len(attempts), is_accepted=True)
             rows = [row for row in zip(attempts, compiled, strict=True) if row[0].program_id in uncreated_ids]
             attempts, compiled = [row[0] for row in rows], [row[1] for row in rows]
             admission = await submitter.admit_batch(attempts, compiled)

@@ -15,6 +15,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from qlease.compiler.context import build_compile_context
 from qlease.compiler.payload import CompileResponse, decode_compile_response, encode_compile_request
 from qlease.gateway.backend import Backend, mark_exception_retrieved
 from qlease.gateway.middleware.authentication import Authenticator, Identity
@@ -176,16 +177,19 @@ class Submitter:
             raise
 
     async def compile_batch(
-        self, request: SubmissionRequest, max_program_count: int, is_accepted: bool = False
+        self, attempt: SubmissionAttempt, max_program_count: int, is_accepted: bool = False
     ) -> list[CompileResponse]:
         """With `is_accepted`, the batch has `max_program_count` programs, and has passed the memory limit."""
+        request, batch_id = attempt.request, attempt.program_id
         user, body = request.identity.user, request.body
         _, max_memory_bytes = await asyncio.gather(
             self._backend.call_catalog(CheckAdmission(user.name), NoneType),
             asyncio.sleep(0) if is_accepted else self._backend.call_catalog(GetMemoryLimit(), int | None),
         )
         async with self._queue.hold_slot(user, len(body)):
-            payload = await self._encode_request(body, request.layout, max_program_count, max_memory_bytes, is_accepted)
+            payload = await self._encode_request(
+                body, request.layout, max_program_count, max_memory_bytes, is_accepted, batch_id
+            )
             return msgspec.msgpack.decode(await self._run_compiler(payload), type=list[CompileResponse])
 
     async def _encode_request(
@@ -195,6 +199,7 @@ class Submitter:
         max_program_count: int | None = None,
         max_memory_bytes: int | None = None,
         is_count_exact: bool = False,
+        batch_id: str = "",
     ) -> bytes:
         layout = layout or self._backend.layout
         encode = partial(
@@ -202,9 +207,10 @@ class Submitter:
             body,
             layout.public_testbed,
             max_program_count,
-            layout.settings.correction_mode,
+            build_compile_context(layout, await self._health.excluded_devices.get_value()),
             max_memory_bytes,
             is_count_exact,
+            batch_id,
         )
         return await asyncio.to_thread(encode) if len(body) > MAX_INLINE_BYTES else encode()
 

@@ -1,0 +1,75 @@
+"""Finds the routes that a program gets on an idle cluster, by running the scheduler's own planner and policy."""
+
+import contextlib
+import functools
+import itertools
+
+from qlease.compiler.context import CompileContext
+from qlease.compiler.idle_routes import IdleRoutes
+from qlease.model.errors import InvalidInputError, ProgramRefusedError
+from qlease.model.program import Demand
+from qlease.model.testbed import Testbed
+from qlease.scheduler.performance.load import Load
+from qlease.scheduler.performance.network import IntArray, Network
+from qlease.scheduler.performance.route_model import Route, RouteModel
+from qlease.scheduler.placement.affinity import ShardAffinity
+from qlease.scheduler.placement.planner import is_costly_to_plan, load_policy, plan_program
+from qlease.scheduler.placement.region import MAX_FULL_SEARCH_SIZE
+from qlease.scheduler.policy import PlacementPolicy
+
+# On a large testbed a program's ID selects its neighborhood, so it is planned in this many evenly spaced ones.
+_NEIGHBORHOOD_COUNT = 4
+
+
+class IdlePlanner:
+    """`testbed` is the cluster's. The scheduler ignores a program's `noise`, except for `Demand.pair_noise`."""
+
+    def __init__(self, testbed: Testbed, context: CompileContext) -> None:
+        self.testbed = testbed
+        self.context = context
+
+    def find_routes(self, demand: Demand) -> IdleRoutes:
+        """Return the routes of `demand`, which has one execution and an edge."""
+        for network, affinities in self._networks:
+            count = 1 if demand.pinned_processors is not None or is_costly_to_plan(demand) else len(affinities)
+            with contextlib.suppress(ProgramRefusedError):
+                edges = [edge for item in affinities[:count] for edge in self._plan_routes(network, demand, item)]
+                swapping, routes = network.model.choose_swapping(demand), dict.fromkeys(itertools.chain(*edges))
+                return IdleRoutes(tuple(edges), tuple(network.model.get_profile(route, swapping) for route in routes))
+        return IdleRoutes()
+
+    @functools.cached_property
+    def _networks(self) -> list[tuple[Network, list[IntArray | None]]]:
+        """The devices in service and then all devices, each with the hop counts of its neighborhoods."""
+        testbed, context, count = self.testbed, self.context, len(self.testbed.processors)
+        model = RouteModel(testbed, context.settings, processor_regions=context.processor_regions[:count])
+        networks, affinities = [Network(model)], list[IntArray | None]([None])
+        if model.region_count > 1 or count > MAX_FULL_SEARCH_SIZE:
+            affinity = ShardAffinity(networks[0], _NEIGHBORHOOD_COUNT)
+            affinities = list(map(affinity.get_hop_counts, range(_NEIGHBORHOOD_COUNT)))
+        processors = {index for index in context.excluded_devices.processors if index < count}
+        links = {index for index, link in enumerate(testbed.links) if link.ends in context.excluded_devices.links}
+        if processors or links:
+            networks.insert(0, Network(model, processors, links))
+        return [(network, affinities) for network in networks]
+
+    @functools.cached_property
+    def _policy(self) -> PlacementPolicy:
+        try:
+            return load_policy(self.context.settings.placement)
+        except InvalidInputError:
+            # A gateway's host may lack a module that only the schedulers' hosts have.
+            return load_policy("load-aware")
+
+    def _plan_routes(self, network: Network, demand: Demand, affinity: IntArray | None) -> list[tuple[Route, ...]]:
+        steps = plan_program(self._policy, network, demand, Load(network), network.data_qubits, affinity)
+        try:
+            while True:
+                next(steps)
+        except StopIteration as stop:
+            return [tuple(dict.fromkeys(routes)) for routes in stop.value.placement.routes]
+
+
+@functools.lru_cache(maxsize=4)
+def get_idle_planner(testbed: Testbed, context: CompileContext) -> IdlePlanner:
+    return IdlePlanner(testbed, context)
