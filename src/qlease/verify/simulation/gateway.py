@@ -1,7 +1,7 @@
 """A gateway without HTTP: the production authentication, compile queue and submission path in a simulated process."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from typing import Any, Final
 
 from qlease.compiler.pipeline import compile_payload
@@ -15,6 +15,7 @@ from qlease.gateway.submission.programs import SubmissionRequest, Submitter
 from qlease.model.errors import QleaseError
 from qlease.model.program import ProgramStatus
 from qlease.protocol.layout import Layout
+from qlease.protocol.ledger_api import GetProgram
 from qlease.runtime.rpc.client import AsyncRequestClient
 from qlease.verify.simulation.event_loop import SimulatedLoop
 from qlease.verify.simulation.simulator import Process
@@ -31,7 +32,7 @@ class SimulatedGateway(AsyncRequestClient):
         self._random = process.random
         self._loop = loop = SimulatedLoop(process)  # type: ignore[abstract]
         limits = GatewayLimits()
-        backend = Backend(layout, self, limits.backend_timeout_s, loop.time)
+        self._backend = backend = Backend(layout, self, limits.backend_timeout_s, loop.time)
         self.apply_map = backend.apply_map
         self._authenticator = Authenticator(backend, limits, loop.time)
         queue = CompileQueue(2, limits, lambda _: None, loop.time)
@@ -48,10 +49,17 @@ class SimulatedGateway(AsyncRequestClient):
             identity = await self._authenticator.authenticate(f"Bearer {token}")
             return await self._submitter.submit_program(SubmissionRequest(identity, body, key, is_first, arrived_at))
 
+        self._start_request(handle_request(), respond)
+
+    def fetch_status(self, program_id: str, user: str, respond: Callable[[Any], None]) -> None:
+        """Like `submit_program`, for a read."""
+        self._start_request(self._backend.call_shard(program_id, GetProgram(program_id, user), ProgramStatus), respond)
+
+    def _start_request(self, request: Coroutine[Any, Any, ProgramStatus], respond: Callable[[Any], None]) -> None:
         def finish_request(task: asyncio.Task[ProgramStatus]) -> None:
             respond(error if isinstance(error := task.exception(), QleaseError) else task.result())
 
-        self._loop.create_task(handle_request()).add_done_callback(finish_request)
+        self._loop.create_task(request).add_done_callback(finish_request)
 
     async def _run_compiler(self, payload: bytes) -> bytes:
         await asyncio.sleep(self._random.choice(COMPILE_DURATIONS_S))

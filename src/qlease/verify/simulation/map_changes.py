@@ -43,7 +43,7 @@ class SimulatedOperator:
 
     def start_change(self, choose_fields: Callable[[Layout], dict[str, Any]]) -> None:
         """Give the layout the values that `choose_fields` returns for it, when the earlier changes have finished."""
-        self.start_task(self._run_change(choose_fields))
+        self.start_task(self.run_change(choose_fields))
 
     async def apply_edit(self, description: str, edit_map: Callable[[ClusterMap], ClusterMap]) -> None:
         """Return once `edit_map` no longer changes the map. Abort a change that waits for a dead host."""
@@ -68,7 +68,7 @@ class SimulatedOperator:
     def needs_dead_host(self, current: ClusterMap, desired: ClusterMap) -> bool:
         return False
 
-    async def _run_change(self, choose_fields: Callable[[Layout], dict[str, Any]]) -> None:
+    async def run_change(self, choose_fields: Callable[[Layout], dict[str, Any]]) -> None:
         def edit_map(current: ClusterMap) -> ClusterMap:
             count = fields.get("coordinator_count", current.layout.coordinator_count)
             return replace(current, layout=replace(current.layout.resize_coordinators(count), **fields))

@@ -26,6 +26,7 @@ from qlease.verify.simulation.faults import FaultInjector
 from qlease.verify.simulation.gateway import SimulatedGateway
 from qlease.verify.simulation.lasting_faults import LASTING_KINDS, LastingFault
 from qlease.verify.simulation.map_changes import SimulatedOperator, draw_change
+from qlease.verify.simulation.retries import RetrySchedule
 from qlease.verify.simulation.scheduling_monitor import SchedulingMonitor
 
 FAULT_PERIOD_NS: Final = 2 * SECOND
@@ -49,6 +50,8 @@ MEASURED_START_NS: Final = 6 * SECOND
 FIRST_LASTING_FAULT_SEED: Final = 3_000_000
 # From this seed on, seeds have every kind of fault, none of which lasts, and an operator changes the cluster map.
 FIRST_MAP_CHANGE_SEED: Final = 100_000_000
+# From this seed up to the next range, submissions are also repeated, delayed and refused while shards are added.
+FIRST_RETRY_SEED: Final = 150_000_000
 # From this seed on, the cluster is also a deployment whose hosts are lost, removed and upgraded, and may archive.
 FIRST_DEPLOYMENT_SEED: Final = 200_000_000
 # From this seed on, the testbed has regions, and the ranges above repeat.
@@ -129,6 +132,9 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
     if isinstance(operator, SimulatedDeployment):
         # The operator has begun everything by then.
         end_ns = max(end_ns, FAULT_PERIOD_NS)
+    retries = RetrySchedule(cluster, operator, random) if FIRST_RETRY_SEED <= index < FIRST_DEPLOYMENT_SEED else None
+    if retries is not None:
+        end_ns = max(end_ns, retries.end_ns)
     if has_lasting_fault:
         start_ns = random.choice(submissions_ns) + random.randrange(PROGRAM_DURATION_NS)
         end_ns, lasting_fault = max(end_ns, start_ns), LastingFault(cluster, injector, random, start_ns)
@@ -142,6 +148,8 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
             message = f"the operator has not finished; the change is {change and (change.description, change.phase)}"
             report.add_violation(Violation("liveness", "cluster map", message))
         report.merge(auditor.audit_after_recovery())
+        for violation in retries.check_gateways() if retries else ():
+            report.add_violation(violation)
         for violation in scheduling.check_after_programs() if scheduling else ():
             report.add_violation(violation)
     except Exception:
