@@ -154,7 +154,7 @@ class Campaign:
 
     def _check_final_state(self):
         cluster, contents, expected_bytes = self.cluster, harness.read_pack_contents(self.cluster), Counter()
-        assert set(cluster.object_store.objects) == harness.list_used_objects(cluster)
+        assert harness.list_bundle_objects(cluster) == harness.list_used_objects(cluster)
         for job in (job for job in cluster.jobs if job.status):
             for check in (self._read_program, self._submit_again, self._list_programs):
                 cluster.client.run_task(check(job, job.id in self.deleted_ids), harness.TIMEOUT_NS)

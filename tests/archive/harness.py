@@ -6,19 +6,23 @@ from random import Random
 from types import NoneType
 from unittest import mock
 
+import pytest
 import zstandard
 
 from qlease.ledger.archive import archiver, bundles, index, periods, tombstone_scan
+from qlease.ledger.archive.eraser import SWEEP_DELAY_S
 from qlease.ledger.archive.reader import ArchiveReader
+from qlease.model.errors import ConflictError, NotFoundError
 from qlease.model.program import ProgramStatus
-from qlease.model.time_units import SECOND
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol import ledger_api as api
 from qlease.protocol.archive import ArchiveStatus
-from qlease.protocol.catalog_api import SetArchivePolicy
+from qlease.protocol.catalog_api import SetArchivePolicy, SetRetentionPeriod
 from qlease.protocol.program_codec import encode_program
 from qlease.protocol.storage_usage import StorageUsage
 from qlease.storage.records import tombstones
 from qlease.verify.circuits import generate_mirror_program
+from tests.raft.disks import restore_disk
 
 URL = "s3://bucket/prefix"
 TIMEOUT_NS = 120 * SECOND
@@ -58,7 +62,15 @@ def wait_until(cluster, condition):
     assert cluster.simulator.wait_until(condition, TIMEOUT_NS, SECOND // 4)
 
 
+def wait_for_object(cluster, suffix):
+    objects = cluster.object_store.objects
+    assert cluster.simulator.wait_until(lambda: any(name.endswith(suffix) for name in objects), TIMEOUT_NS, MILLISECOND)
+
+
 def set_archive(cluster, url=URL, after_s=0):
+    """Like `qlease archive set`, but the identity is stored directly, whatever faults the store has."""
+    if url is not None:
+        cluster.object_store.put_identity(url)
     cluster.call(cluster.groups[0], SetArchivePolicy(url, after_s), NoneType)
 
 
@@ -107,6 +119,15 @@ def read_program(cluster, job):
     )
 
 
+def assert_is_deleted(cluster, job):
+    with pytest.raises(NotFoundError):
+        call_shard(cluster, api.GetProgram(job.id, None), ProgramStatus)
+    with pytest.raises(ConflictError, match="was deleted"):
+        call_shard(cluster, build_creation(job), ProgramStatus)
+    assert call_shard(cluster, api.HasTombstone(job.id), bool)
+    assert job.id not in list_ids(cluster) + list_ids(cluster, job.user)
+
+
 def list_program_keys(node):
     """Return the keys of the rows of programs, and of their tombstones."""
     keys = (key for key, _, _ in node.storage.records.scan("", None, None, 1 << 30))
@@ -118,6 +139,11 @@ def read_pack_contents(cluster):
     packs = (content for name, content in cluster.object_store.objects.items() if name.endswith(".pack"))
     decompressor = zstandard.ZstdDecompressor()
     return b"".join(decompressor.stream_reader(io.BytesIO(pack), read_across_frames=True).read() for pack in packs)
+
+
+def list_bundle_objects(cluster):
+    """Return the objects other than identities and claims."""
+    return {name for name in cluster.object_store.objects if "/clusters/" not in name}
 
 
 def is_in_store(cluster, job):
@@ -140,6 +166,37 @@ def restart_shard(cluster):
         cluster.crash_node(name)
         cluster.start_node(name)
     assert cluster.wait_until_ready()
+
+
+def copy_disks(cluster):
+    return {name: cluster.disks[name].clone() for name in cluster.groups[1]}
+
+
+def back_up_shard(cluster, history_id=99):
+    """Return disks as `restore` writes them."""
+    disks = copy_disks(cluster).items()
+    return {name: restore_disk(disk, member_id, history_id) for member_id, (name, disk) in enumerate(disks, 1)}
+
+
+def run_from_disks(cluster, disks, duration_s=2 * SWEEP_DELAY_S, directory_id=""):
+    """Replace the shard by the one on `disks`. Another `directory_id` makes it a copy of the data directory."""
+    names = [*cluster.groups[1], *cluster.layout.list_workers()]
+    for name in names:
+        cluster.crash_node(name)
+    cluster.disks |= disks
+    cluster.object_store.directory_id = directory_id
+    for name in names:
+        cluster.start_node(name)
+    assert cluster.wait_until_ready()
+    cluster.simulator.run_for(duration_s * SECOND)
+
+
+def take_over(cluster):
+    call_shard(cluster, api.TakeOverArchive())
+
+
+def set_retention(cluster, retention_s):
+    cluster.call(cluster.groups[0], SetRetentionPeriod(retention_s), NoneType)
 
 
 def write_credentials(path, variables):

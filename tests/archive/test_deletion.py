@@ -5,13 +5,12 @@ from types import NoneType
 import msgspec
 import pytest
 
-from qlease.ledger.archive.archiver import SWEEP_DELAY_S
+from qlease.ledger.archive.eraser import SWEEP_DELAY_S
 from qlease.ledger.archive.fetcher import Fetcher
 from qlease.ledger.state.commands import UpdateArchive, encode_command
 from qlease.ledger.state.losses import build_lost_program
 from qlease.ledger.state.records import RowWrite
-from qlease.model.errors import ConflictError, NotFoundError
-from qlease.model.program import ProgramStatus
+from qlease.model.errors import NotFoundError
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol import ledger_api as api
 from qlease.protocol.catalog_api import SetRetentionPeriod
@@ -19,16 +18,15 @@ from qlease.storage.memory_storage import MemoryDisk
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.scenario import SMALL_LIMITS
 from tests.archive import harness
-from tests.archive.harness import archive_programs, call_shard, close_programs, get_leader, is_in_store, wait_until
-
-
-def assert_is_deleted(cluster, job):
-    with pytest.raises(NotFoundError):
-        call_shard(cluster, api.GetProgram(job.id, None), ProgramStatus)
-    with pytest.raises(ConflictError, match="was deleted"):
-        call_shard(cluster, harness.build_creation(job), ProgramStatus)
-    assert call_shard(cluster, api.HasTombstone(job.id), bool)
-    assert job.id not in harness.list_ids(cluster) + harness.list_ids(cluster, job.user)
+from tests.archive.harness import (
+    archive_programs,
+    assert_is_deleted,
+    call_shard,
+    close_programs,
+    get_leader,
+    is_in_store,
+    wait_until,
+)
 
 
 def test_deleted_program_leaves_the_store_and_its_neighbors_stay(cluster):
@@ -52,7 +50,7 @@ def test_deleted_program_leaves_the_store_and_its_neighbors_stay(cluster):
 def test_deletion_during_the_move_is_not_undone(cluster, delay_ms):
     deleted, kept = close_programs(cluster, ["colleague", "researcher"])
     harness.set_archive(cluster)
-    assert cluster.simulator.wait_until(lambda: cluster.object_store.objects, harness.TIMEOUT_NS)
+    assert cluster.simulator.wait_until(lambda: harness.list_bundle_objects(cluster), harness.TIMEOUT_NS)
     cluster.simulator.run_for(delay_ms * MILLISECOND)
     call_shard(cluster, api.DeleteProgram(deleted.id, None))
     assert_is_deleted(cluster, deleted)
@@ -168,7 +166,7 @@ def test_copy_of_disks_from_during_an_upload_deletes_no_object_of_the_original(c
     (job,) = close_programs(cluster, ["researcher"])
     expected = harness.read_program(cluster, job)
     harness.set_archive(cluster)
-    assert cluster.simulator.wait_until(lambda: cluster.object_store.objects, harness.TIMEOUT_NS, MILLISECOND)
+    assert cluster.simulator.wait_until(lambda: harness.list_bundle_objects(cluster), harness.TIMEOUT_NS, MILLISECOND)
     copy = {name: cluster.disks[name].clone() for name in cluster.groups[1]}
     archive_programs(cluster)
     cluster.simulator.run_for(SECOND)

@@ -2,32 +2,26 @@
 
 import pytest
 
-from qlease.ledger.archive.archiver import SWEEP_DELAY_S
+from qlease.ledger.archive.eraser import SWEEP_DELAY_S
 from qlease.model.errors import NotFoundError
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol import ledger_api as api
 from tests.archive import harness
-from tests.archive.harness import call_shard, close_programs, get_leader, is_in_store, wait_until
-from tests.raft.disks import restore_disk
+from tests.archive.harness import (
+    call_shard,
+    close_programs,
+    copy_disks,
+    get_leader,
+    is_in_store,
+    run_from_disks,
+    wait_until,
+)
 
 
-def copy_disks(cluster):
-    return {name: cluster.disks[name].clone() for name in cluster.groups[1]}
-
-
-def run_from_disks(cluster, disks, duration_s=2 * SWEEP_DELAY_S):
-    cluster.disks |= disks
-    harness.restart_shard(cluster)
-    cluster.simulator.run_for(duration_s * SECOND)
-
-
-def start_move(cluster, suffix=""):
+def start_move(cluster, suffix=".pack"):
     """Return once the store has an object whose name ends with `suffix`."""
     harness.set_archive(cluster)
-    objects = cluster.object_store.objects
-    assert cluster.simulator.wait_until(
-        lambda: any(name.endswith(suffix) for name in objects), harness.TIMEOUT_NS, MILLISECOND
-    )
+    harness.wait_for_object(cluster, suffix)
 
 
 def stop_after_commit(cluster):
@@ -82,18 +76,20 @@ def test_original_reads_and_deletes_after_a_copy_has_overtaken_its_upload(cluste
 
 @pytest.mark.parametrize("suffix", [".pack", ".manifest"])
 @pytest.mark.parametrize("has_original_committed", [False, True])
-def test_deletion_after_a_restore_removes_the_interrupted_upload(cluster, suffix, has_original_committed):
+@pytest.mark.parametrize("delay_s", [0, 5])
+def test_deletion_after_a_restore_removes_the_interrupted_upload(cluster, suffix, has_original_committed, delay_s):
     deleted, kept = close_programs(cluster, ["researcher"] * 2)
     expected = harness.read_program(cluster, kept)
     start_move(cluster, suffix)
-    backup = {name: restore_disk(disk, index, 99) for index, (name, disk) in enumerate(copy_disks(cluster).items(), 1)}
+    backup = harness.back_up_shard(cluster)
     if has_original_committed:
         stop_after_commit(cluster)
-    run_from_disks(cluster, backup, 0)
+    run_from_disks(cluster, backup, delay_s)
+    harness.take_over(cluster)
     call_shard(cluster, api.DeleteProgram(deleted.id, None))
     cluster.simulator.run_for(2 * SWEEP_DELAY_S * SECOND)
     assert not is_in_store(cluster, deleted)
-    assert set(cluster.object_store.objects) == harness.list_used_objects(cluster)
+    assert harness.list_bundle_objects(cluster) == harness.list_used_objects(cluster)
     assert harness.read_program(cluster, kept) == expected
 
 
@@ -130,5 +126,5 @@ def test_move_to_a_former_url_is_abandoned(cluster):
     cluster.simulator.run_for(5 * SECOND)
     cluster.object_store.write_corruption_probability = 0
     cluster.simulator.run_for(2 * SWEEP_DELAY_S * SECOND)
-    assert set(cluster.object_store.objects) == harness.list_used_objects(cluster) and is_in_store(cluster, job)
-    assert all(name.startswith(f"{harness.URL}-2/") for name in cluster.object_store.objects)
+    assert harness.list_bundle_objects(cluster) == harness.list_used_objects(cluster) and is_in_store(cluster, job)
+    assert all(name.startswith(f"{harness.URL}-2/") for name in harness.list_bundle_objects(cluster))

@@ -1,6 +1,7 @@
 """The real stores behave as the simulated one does, and their errors show no credentials."""
 
 import socket
+import stat
 
 import pytest
 
@@ -13,7 +14,8 @@ from tests.archive.harness import write_credentials
 @pytest.fixture(params=["directory", "s3"])
 def store(request, tmp_path):
     if request.param == "directory":
-        return open_object_store(tmp_path / "absent", False, f"file://{tmp_path}/new%20directory")
+        (store := open_object_store(tmp_path / "absent", False, f"file://{tmp_path}/new%20directory")).create_root()
+        return store
     url, variables = request.getfixturevalue("s3_server")
     return open_object_store(write_credentials(tmp_path / "archive.env", variables), True, url)
 
@@ -94,3 +96,32 @@ def test_invalid_url_is_refused_without_being_repeated(url):
     with pytest.raises(InvalidInputError, match="must be s3://BUCKET/PREFIX or file:///PATH") as caught:
         normalize_archive_url(url)
     assert "hidden" not in caught.value.message
+
+
+def test_range_after_the_end_of_an_object_is_empty(store):
+    store.put_object("a/truncated", b"12345")
+    assert [store.get_object("a/truncated", offset, 10) for offset in (4, 5, 100)] == [b"5", b"", b""]
+
+
+def test_upload_does_not_create_a_missing_root_directory(tmp_path):
+    with pytest.raises(UnavailableError, match="No such file"):
+        open_object_store(tmp_path / "archive.env", False, f"file://{tmp_path}/unmounted").put_object("a/b", b"1")
+    assert not any(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize(("root_mode", "modes"), [(0o777, [0o700, 0o600]), (0o2770, [0o2770, 0o640])])
+def test_objects_are_private_unless_the_root_is_shared_with_its_group(tmp_path, root_mode, modes):
+    tmp_path.chmod(root_mode)
+    open_object_store(tmp_path / "archive.env", False, f"file://{tmp_path}").put_object("a/b", b"1")
+    assert [stat.S_IMODE((tmp_path / name).stat().st_mode) for name in ("a", "a/b")] == modes
+
+
+@pytest.mark.parametrize("name", ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT", "AWS_VIRTUAL_HOSTED_STYLE_REQUEST"])
+def test_inherited_variable_does_not_change_the_address(s3_server, tmp_path, monkeypatch, name):
+    url, variables = s3_server
+    credentials_file = write_credentials(tmp_path / "archive.env", variables)
+    open_object_store(credentials_file, False, url).put_object("a/b", b"1")
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        monkeypatch.setenv(name, f"http://127.0.0.1:{unused.getsockname()[1]}" if "ENDPOINT" in name else "true")
+        assert open_object_store(credentials_file, False, f"{url}/a").get_object("b") == b"1"

@@ -37,7 +37,7 @@ def test_program_stays_on_the_disks_without_an_archive_and_until_its_time(cluste
     cluster.run_until(20 * SECOND)
     harness.set_archive(cluster, after_s=40)
     cluster.run_until(39 * SECOND)
-    assert list_program_keys(get_leader(cluster)) == keys and not cluster.object_store.objects
+    assert list_program_keys(get_leader(cluster)) == keys and not harness.list_bundle_objects(cluster)
     cluster.run_until(46 * SECOND)
     assert not list_program_keys(get_leader(cluster))
 
@@ -139,7 +139,7 @@ def test_store_outage_stops_no_new_program(cluster, fault):
     archive_programs(cluster)
     cluster.simulator.run_for(60 * SECOND)
     assert harness.get_status(cluster).error is None
-    assert set(store.objects) == harness.list_used_objects(cluster)
+    assert harness.list_bundle_objects(cluster) == harness.list_used_objects(cluster)
 
 
 @pytest.mark.parametrize("fault", ["two cannot read", "corrupt writes"])

@@ -79,3 +79,13 @@ def test_programs_follow_their_users_into_the_archive_and_through_a_backup(tmp_p
         monkeypatch.setenv(name, value)
     with start_cluster(tmp_path / "restored", FAST_OPTIONS) as cluster, Client(cluster.urls, token=token) as client:
         assert read_program(client, jobs[0].id) == expected
+        with connect(cluster) as admin:
+            wait_until(lambda: admin.get_archive().has_foreign_objects)
+            client.get_job(jobs[0].id).delete()
+            wait_until(lambda: admin.get_archive().unerased_count == 1)
+            monkeypatch.setenv("QLEASE_URL", ",".join(cluster.urls))
+            assert "Not erased: 1 deleted" in run_qlease("archive", "show").stdout
+            with pytest.raises(PermissionDeniedError):
+                client.take_over_archive()
+            assert "Not erased" not in run_qlease("archive", "take-over").stdout
+            wait_until(lambda: admin.get_archive().tombstone_count == 2)

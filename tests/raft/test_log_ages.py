@@ -4,10 +4,11 @@ from random import Random
 
 import pytest
 
-from qlease.model.time_units import SECOND
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.raft.log_clock import MAX_GAP_COUNT, add_gap, subtract_age
 from qlease.storage.encoding import TimeGap
 from qlease.storage.memory_storage import MemoryDisk
+from qlease.storage.replica_storage import Limits
 from tests.raft.harness import WALL_CLOCK_START_NS, Group
 
 YEAR_NS = 365 * 86_400 * SECOND
@@ -56,3 +57,20 @@ def test_age_is_never_overestimated_with_any_number_of_gaps(seed):
     assert len(gaps) == MAX_GAP_COUNT
     assert all(subtract_age(log_ns, real_ns - time_ns, gaps) <= stamp_ns for stamp_ns, time_ns in stamps)
     assert subtract_age(log_ns, 2 * real_ns, gaps) < 0 < subtract_age(log_ns, real_ns // 2, gaps)
+
+
+def test_rebuilt_snapshot_counts_no_downtime_as_age():
+    group = Group(limits=Limits()).start()
+    group.commit(30)
+    stamp_ns, stamped_at_ns = group.find_leader().machine.time_ns, group.now_ns
+    group.crash()
+    group.run_for(downtime_ms := 600_000)
+    group.start().commit(30)
+    group.run_for(2000)
+    group.crash()
+    for disk in group.disks.values():
+        disk.files["log-000000000001"][200] ^= 1
+    group.unchecked_disks = list(group.disks.values())
+    assert group.start().force_recovery()
+    leader, uptime_ns = group.wait_for_convergence(), group.now_ns - stamped_at_ns - downtime_ms * MILLISECOND
+    assert leader.replica.log.base.index and leader.replica.compute_time_before(uptime_ns) <= stamp_ns

@@ -70,6 +70,7 @@ def restore_cluster(
     print(f"Restored {backup_directory} to {data_directory}")
     if names:
         print(f"It must be the data directory of the host on which the plan runs {', '.join(names)}.")
+    print("If it has an archive, it erases no inherited program there until you run `qlease archive take-over`.")
 
 
 def force_cluster_recovery(

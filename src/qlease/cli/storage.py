@@ -18,6 +18,7 @@ def register_commands(app: typer.Typer) -> None:
     archive = typer.Typer(help="Move finished programs to an object store (admin).", no_args_is_help=True)
     archive.command("show")(show_archive)
     archive.command("set")(set_archive)
+    archive.command("take-over")(take_over_archive)
     app.add_typer(archive, name="archive")
     app.command("usage")(show_usage)
 
@@ -67,7 +68,15 @@ def set_archive(
     (output.print_json if as_json else _print_archive)(report)
 
 
+def take_over_archive(url: options.UrlOption = None, as_json: options.JsonOption = False) -> None:
+    """After a restore or a copy, let this cluster erase inherited programs. NOT WHILE THE ORIGINAL IS STILL IN USE."""
+    with options.connect(url) as client:
+        (output.print_json if as_json else _print_archive)(client.take_over_archive())
+
+
 def _print_archive(report: "ArchiveReport") -> None:
+    from qlease.protocol.archive import TAKE_OVER_ADVICE
+
     if report.url is None:
         print("No archive is set, so finished programs stay on the coordinators' disks")
     else:
@@ -75,5 +84,7 @@ def _print_archive(report: "ArchiveReport") -> None:
     if report.url is not None or report.byte_count:
         size = f"{report.byte_count / _MIB:,.1f} MiB"
         print(f"Archived: {report.program_count:,} programs and {report.tombstone_count:,} tombstones in {size}")
+    if report.has_foreign_objects:
+        print(f"Not erased: {report.unerased_count:,} deleted programs. Some {TAKE_OVER_ADVICE}")
     for error in report.errors:
         print(f"Error in {error}")

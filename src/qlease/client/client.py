@@ -350,6 +350,10 @@ class Client(Runner):
         body = {"url": url} if after_s is None else {"url": url, "after_s": after_s}
         return self._send_change("PUT", "/v1/archive", ArchiveReport, body)
 
+    def take_over_archive(self) -> ArchiveReport:
+        """Let a restored or copied cluster erase inherited programs, and stop their owner. Needs the admin role."""
+        return self._connection.call("POST", "/v1/archive/take-over", ArchiveReport)
+
     def _send_change(self, method: str, path: str, response_type: type[T], body: object) -> T:
         """All attempts share a key, so each gets the outcome of the first and none undoes a later change."""
         key = _resolve_idempotency_key(None)

@@ -86,6 +86,7 @@ Request = (
     | api.GetStorageUsage
     | api.StoreArchivePolicy
     | api.ProbeArchive
+    | api.TakeOverArchive
     | api.GetArchiveStatus
     | api.RevokeCredentials
     | api.RefuseProgram
@@ -342,6 +343,11 @@ class LedgerService(ReplicatedService):
                 reply.send(archive.archiver.build_status())
             case api.ProbeArchive(url):
                 archive.probe_store(url, reply)
+            case api.TakeOverArchive(caller):
+                self._after_barrier(reply, lambda: archive.take_over(caller, reply))
+            case api.SetRetention():
+                archive.deleter.note_retention_change(request.version)
+                self.commit(encode_command(request), reply)
             case api.ListChanges():
                 self._read_in_turn(reply, LISTING_ACCOUNT, partial(self._list_changes, request))
             case api.CancelProgram():

@@ -10,6 +10,11 @@ import msgspec
 from qlease.model.errors import InvalidInputError
 
 DEFAULT_AFTER_S: Final = 3600.0
+TAKE_OVER_COMMAND: Final = "qlease archive take-over"
+TAKE_OVER_ADVICE: Final = (
+    "archived programs belong to another cluster, as after a restore, a forced recovery or a copy, so this one erases "
+    f"none of them from the store. If that cluster is gone for good, run `{TAKE_OVER_COMMAND}`"
+)
 _S3_URL: Final = re.compile(r"s3://[a-z0-9][a-z0-9.-]{1,61}[a-z0-9](/[A-Za-z0-9_=-][A-Za-z0-9._=-]*)*")
 _FILE_URL: Final = re.compile(r"file://(/[^/?#]+)+")
 _MAX_URL_LENGTH: Final = 512
@@ -24,12 +29,17 @@ class ArchivePolicy(msgspec.Struct, frozen=True):
 
 
 class ArchiveStatus(msgspec.Struct, frozen=True):
-    """What one shard has in the archive. `error` is why its last attempt to change the archive failed."""
+    """What one shard has in the archive. `error` is why its last attempt to change the archive failed.
+
+    With `has_foreign_objects`, another cluster owns some. They still hold `unerased_count` programs that are deleted.
+    """
 
     program_count: int = 0
     tombstone_count: int = 0
     byte_count: int = 0
     error: str | None = None
+    has_foreign_objects: bool = False
+    unerased_count: int = 0
 
 
 class ArchiveReport(msgspec.Struct, frozen=True):
@@ -41,6 +51,8 @@ class ArchiveReport(msgspec.Struct, frozen=True):
     tombstone_count: int
     byte_count: int
     errors: list[str]
+    has_foreign_objects: bool = False
+    unerased_count: int = 0
 
 
 def compute_slack_s(duration_s: float) -> float:

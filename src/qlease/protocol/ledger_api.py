@@ -284,6 +284,12 @@ class ProbeArchive(LedgerRequest, frozen=True):
     url: str
 
 
+class TakeOverArchive(LedgerRequest, frozen=True):
+    """-> None, once the shard owns every archived object that it points to. It needs `RELEASE_0_8_VERSION`."""
+
+    caller: Caller | None = None
+
+
 class GetArchiveStatus(LedgerRequest, frozen=True):
     """-> ArchiveStatus. It needs no read barrier."""
 

@@ -57,4 +57,5 @@ def list_restored_fields(superblock: Superblock, member_id: int, history_id: int
     parent_history_id = superblock.history_id or LEGACY_HISTORY
     if history_id is None:
         return fields | {"status": Status.RESTORED, "history_id": parent_history_id}
+    fields["restored_member_ids"] = (member_id,)
     return fields | {"status": Status.MEMBER, "history_id": history_id, "parent_history_id": parent_history_id}

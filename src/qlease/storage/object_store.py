@@ -4,7 +4,8 @@ import contextlib
 import functools
 import os
 import re
-from collections.abc import Iterator
+import stat
+from collections.abc import Iterator, Sequence
 from datetime import timedelta
 from pathlib import Path
 from typing import Any, Final, NamedTuple, Protocol
@@ -23,6 +24,7 @@ _NETWORK_FILE_SYSTEMS: Final = frozenset(
     {"beegfs", "ceph", "cifs", "fuse.ceph-fuse", "fuse.glusterfs", "gpfs", "lustre", "nfs", "nfs4", "smb3"}
 )
 _MAX_REASON_LENGTH: Final = 300
+_SHARED_ROOT_MODE: Final = stat.S_ISGID | stat.S_IRWXG
 
 
 class ObjectMissingError(ArchiveDamagedError):
@@ -35,6 +37,9 @@ class StoreUnavailableError(UnavailableError):
 
 class ObjectStore(Protocol):
     """Names are relative paths. Any thread may call a method, which may raise `StoreUnavailableError`."""
+
+    def create_root(self) -> None:
+        """Create the store's directory if it needs one. No other method does, because it may only be unmounted."""
 
     def put_object(self, name: str, content: bytes) -> None:
         """Store `content` atomically and durably."""
@@ -50,19 +55,27 @@ class ObjectStore(Protocol):
 
 
 class DirectoryStore:
-    """obstore's local store does not sync what it writes."""
+    """obstore's local store does not sync what it writes.
+
+    Objects are private to the process's user. A root with `_SHARED_ROOT_MODE` shares them with its group.
+    """
 
     def __init__(self, url: str) -> None:
         self._url = url
         self._root = Path(get_directory(url))
 
+    def create_root(self) -> None:
+        with self._convert_errors():
+            _create_directories([self._root, *self._root.parents], is_shared=False)
+
     def put_object(self, name: str, content: bytes) -> None:
         path = self._root / name
         with self._convert_errors(), contextlib.closing(DiskFileSystem(path.parent)) as files:
-            for directory in reversed([parent for parent in path.parents if not parent.exists()]):
-                directory.mkdir(mode=0o700, exist_ok=True)
-                sync_path(directory.parent)
+            is_shared = self._root.stat().st_mode & _SHARED_ROOT_MODE == _SHARED_ROOT_MODE
+            _create_directories([self._root / parent for parent in Path(name).parents[:-1]], is_shared)
             replace_file(files, path.name, [content])
+            if is_shared:
+                path.chmod(0o640)
 
     def get_object(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         with self._convert_errors(), contextlib.suppress(FileNotFoundError), (self._root / name).open("rb") as file:
@@ -96,6 +109,17 @@ class DirectoryStore:
             raise build_unavailable_error(self._url, error.strerror or str(error)) from None
 
 
+def _create_directories(paths: Sequence[Path], is_shared: bool) -> None:
+    """Create those of `paths` that are missing. Each is followed by its parent."""
+    for path in reversed(paths):
+        if not path.exists():
+            with contextlib.suppress(FileExistsError):
+                path.mkdir(mode=0o700)
+                if is_shared:
+                    path.chmod(stat.S_IRWXU | _SHARED_ROOT_MODE)
+            sync_path(path.parent)
+
+
 class S3Settings(NamedTuple):
     endpoint: str
     access_key_id: str
@@ -112,6 +136,8 @@ class S3Store:
         self._secrets = [settings.secret_access_key, settings.access_key_id, *filter(None, [settings.session_token])]
         bucket, _, prefix = url.removeprefix("s3://").partition("/")
         config: Any = {name: value for name, value in settings._asdict().items() if value}
+        # obstore takes each key that `config` lacks from the process's AWS_* variables. These would change the address.
+        config |= {"aws_endpoint_url_s3": settings.endpoint, "virtual_hosted_style_request": False, "s3_express": False}
         with self._convert_errors():
             import obstore.store
 
@@ -127,6 +153,9 @@ class S3Store:
                 retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=_CONNECT_TIMEOUT_S)},
             )
 
+    def create_root(self) -> None:
+        """A prefix needs no creation."""
+
     def put_object(self, name: str, content: bytes) -> None:
         with self._convert_errors():
             # An interrupted multipart upload would leave bytes that no listing shows.
@@ -136,7 +165,13 @@ class S3Store:
         with self._convert_errors(), contextlib.suppress(FileNotFoundError):
             if size is None:
                 return bytes(self._store.get(name).bytes())
-            return bytes(self._store.get_range(name, start=offset, length=size))
+            try:
+                return bytes(self._store.get_range(name, start=offset, length=size))
+            except Exception:
+                # S3 refuses a range that starts at or after the object's end, with status 416.
+                if self._store.head(name)["size"] <= offset:
+                    return b""
+                raise
         raise build_missing_error(self._url, name)
 
     def list_objects(self, prefix: str) -> list[str]:

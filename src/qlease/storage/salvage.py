@@ -9,7 +9,7 @@ from typing import Final
 
 from qlease.protocol.copies import NO_ENTRY, UNKNOWN_END
 from qlease.storage.detached_log import DETACHED_PREFIX
-from qlease.storage.encoding import EntryRun, Position, Snapshot, encode_snapshot
+from qlease.storage.encoding import EntryRun, Position, Snapshot, TimeGap, encode_snapshot
 from qlease.storage.file_system import FileSystem, replace_file
 from qlease.storage.log_reader import SEGMENT_PREFIX, SNAPSHOT_FILE, SegmentScanner, StoredLog, list_segments, read_vote
 from qlease.storage.quarantine import (
@@ -113,7 +113,10 @@ def _rebuild_snapshot(
     last_entries = [run.entries[-1] for run in _iterate_kept_runs(files)]
     time_ns = max([time_ns, survey.log.base.time_ns, *(entry.time_ns for entry in last_entries)])
     term = max(read_vote(files).term, survey.log.end[0], *(entry.term for entry in last_entries)) + 1
-    return Snapshot(Position(database.writer.get_max_version(), term, time_ns), state)
+    # The lost entries may have spanned downtime, so the log time since the last snapshot is a gap.
+    known = Position() if survey.snapshot is None else survey.snapshot.position
+    time_gaps = (*known.time_gaps, TimeGap(time_ns, time_ns - known.time_ns))
+    return Snapshot(Position(database.writer.get_max_version(), term, time_ns, time_gaps=time_gaps), state)
 
 
 def _import_quarantined_rows(files: FileSystem, database: RecordDatabase) -> int:

@@ -9,7 +9,7 @@ from qlease.cluster.deployment.disk_forecast import DiskForecast, StorageCost, f
 from qlease.cluster.handle import QUERY_TIMEOUT_S, ClusterHandle, NodeStatus
 from qlease.cluster.queries import query_leader, query_nodes
 from qlease.model.errors import QleaseError
-from qlease.protocol.archive import ArchivePolicy, ArchiveStatus
+from qlease.protocol.archive import TAKE_OVER_ADVICE, ArchivePolicy, ArchiveStatus
 from qlease.protocol.catalog_api import GetArchivePolicy, GetClusterStatus
 from qlease.protocol.ledger_api import GetArchiveStatus
 from qlease.protocol.low_disk import collect_free_bytes
@@ -34,6 +34,15 @@ def forecast_cluster_disks(cluster: ClusterHandle, nodes: Sequence[NodeStatus]) 
 
 
 def list_archive_errors(cluster: ClusterHandle, nodes: Sequence[NodeStatus]) -> list[str]:
-    requests = {node.name: GetArchiveStatus() for node in nodes if node.role == "ledger" and node.is_leader}
-    statuses = query_nodes(cluster.directory, requests, ArchiveStatus, QUERY_TIMEOUT_S)
+    statuses = _query_archive_statuses(cluster, nodes)
     return [f"{name}: {status.error}" for name, status in sorted(statuses.items()) if status.error]
+
+
+def list_archive_warnings(cluster: ClusterHandle, nodes: Sequence[NodeStatus]) -> list[str]:
+    has_foreign_objects = any(status.has_foreign_objects for status in _query_archive_statuses(cluster, nodes).values())
+    return [f"some {TAKE_OVER_ADVICE}"] if has_foreign_objects else []
+
+
+def _query_archive_statuses(cluster: ClusterHandle, nodes: Sequence[NodeStatus]) -> dict[str, ArchiveStatus]:
+    requests = {node.name: GetArchiveStatus() for node in nodes if node.role == "ledger" and node.is_leader}
+    return query_nodes(cluster.directory, requests, ArchiveStatus, QUERY_TIMEOUT_S)

@@ -12,6 +12,7 @@ from qlease.cluster.deployment.capacity import estimate_goodput
 from qlease.cluster.deployment.cost_model import REFERENCE_ITERATION_NS, TRAFFIC_BY_WORKLOAD
 from qlease.cluster.deployment.inventory import Host
 from qlease.cluster.diagnostics.connectivity import Connectivity, check_connectivity
+from qlease.cluster.diagnostics.disks import list_archive_warnings
 from qlease.cluster.diagnostics.probe import HostMeasurement, MeasureHost
 from qlease.cluster.diagnostics.route_survey import RouteSurvey, WorkerTiming, derive_worker_timings, survey_routes
 from qlease.cluster.handle import ClusterHandle
@@ -64,7 +65,8 @@ def examine_cluster(cluster: ClusterHandle) -> DoctorReport:
     problems = report.problems + (cluster.list_outages(nodes) or waits)[:3]
     if low_disk := describe_low_disks(nodes, cluster.layout.settings):
         problems.append(low_disk)
-    return msgspec.structs.replace(report, problems=problems)
+    warnings = report.warnings + list_archive_warnings(cluster, nodes)
+    return msgspec.structs.replace(report, problems=problems, warnings=warnings)
 
 
 def collect_measurements(

@@ -12,7 +12,7 @@ from qlease.cluster.directory import ClusterDirectory, create_directory
 from qlease.cluster.group_markers import (
     is_group_marked,
 )
-from qlease.cluster.identity import IdentityChecker
+from qlease.cluster.identity import IdentityChecker, get_cluster_id
 from qlease.cluster.node import priorities
 from qlease.cluster.node.trace_file import TraceWriter
 from qlease.cluster.options import count_usable_cores
@@ -134,7 +134,10 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
         router.node.follow_maps(router.maps)
         router.maps.subscribe(share_memory)
         open_store = partial(open_object_store, directory.archive_credentials_file, not config.is_local)
-        router.node.archive.driver = ArchiveDriver(open_store, build_thread_executor(runner.call_soon_threadsafe))
+        executor = build_thread_executor(runner.call_soon_threadsafe)
+        # A deployment's replicas have different directories, and its copies begin with a restore.
+        directory_id = f"{directory.nodes.resolve()}:{directory.nodes.stat().st_ino}" if config.is_local else ""
+        router.node.archive.driver = ArchiveDriver(open_store, executor, get_cluster_id(config), directory_id)
         router.node.set_coalescing = partial(_set_coalescing, runner)
         return router
 

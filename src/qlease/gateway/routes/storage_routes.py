@@ -11,11 +11,12 @@ from msgspec import UNSET, Meta, UnsetType
 from qlease.gateway.context import Call, Route
 from qlease.gateway.middleware.request_ids import choose_secret_key, derive_request_id
 from qlease.gateway.middleware.responses import build_json_response
-from qlease.model.errors import UnavailableError
+from qlease.model.errors import ConflictError, UnavailableError
 from qlease.protocol.archive import ArchivePolicy, ArchiveReport, ArchiveStatus, normalize_archive_url
 from qlease.protocol.catalog_api import GetArchivePolicy, ListUsers, SetArchivePolicy, User
-from qlease.protocol.ledger_api import GetArchiveStatus, ProbeArchive
+from qlease.protocol.ledger_api import GetArchiveStatus, ProbeArchive, TakeOverArchive
 from qlease.protocol.storage_usage import StorageUsage, UserStorage
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 
 STATUS_TIMEOUT_S: Final = 3.0
 
@@ -39,7 +40,7 @@ async def list_storage(call: Call) -> web.Response:
 
 
 async def get_archive(call: Call) -> web.Response:
-    """Return `url`, `after_s`, `program_count`, `tombstone_count`, `byte_count` and `errors`. Needs an admin."""
+    """Return `url`, `after_s`, the counts of what is archived, `has_foreign_objects` and `errors`. Needs an admin."""
     call.require_admin()
     backend = call.gateway.backend
 
@@ -58,6 +59,8 @@ async def get_archive(call: Call) -> web.Response:
         sum(status.tombstone_count for status in statuses),
         sum(status.byte_count for status in statuses),
         [f"ledger-{shard}: {status.error}" for shard, status in enumerate(statuses) if status.error],
+        any(status.has_foreign_objects for status in statuses),
+        sum(status.unerased_count for status in statuses),
     )
     return build_json_response(report)
 
@@ -76,8 +79,20 @@ async def set_archive(call: Call) -> web.Response:
     return await get_archive(call)
 
 
+async def take_over_archive(call: Call) -> web.Response:
+    """Let this cluster erase the archived programs that it has inherited, and stop their owner. Needs an admin."""
+    call.require_admin()
+    backend = call.gateway.backend
+    if backend.layout.protocol_version < RELEASE_0_8_VERSION:
+        raise ConflictError(f"a take-over needs protocol version {RELEASE_0_8_VERSION}; run `qlease cluster upgrade`")
+    request = TakeOverArchive(call.identity.caller)
+    await asyncio.gather(*(backend.call(replicas, request, NoneType) for replicas in backend.shard_replicas))
+    return await get_archive(call)
+
+
 ROUTES: list[Route] = [
     ("GET", "/v1/storage", list_storage),
     ("GET", "/v1/archive", get_archive),
     ("PUT", "/v1/archive", set_archive),
+    ("POST", "/v1/archive/take-over", take_over_archive),
 ]

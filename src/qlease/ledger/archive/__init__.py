@@ -7,6 +7,10 @@ reader        reads through those rows
 fetcher       fills the reader's cache off the event loop
 verification  has a majority of the replicas read each new object
 uploads       writes a bundle
-archiver      the leader's jobs that change objects and rows
+registry      the objects that identify the store and the owners of bundles
+ownership     checks those, and takes bundles over
+writer        commits rows
+eraser        the leader's jobs for deleted programs
+archiver      runs all jobs, and moves programs and tombstones
 service       connects all of that to a replica
 """

@@ -5,16 +5,18 @@ if some of its programs finished late. A period of tombstones has no time, and a
 """
 
 from collections.abc import Iterator, Mapping
-from typing import Final, TypeVar
+from typing import Final, NamedTuple, TypeVar
 
 import msgspec
 
 from qlease.ledger.archive.bundles import Bundle
+from qlease.ledger.archive.registry import Registry
 from qlease.ledger.state.records import RowWrite
 from qlease.storage.records.rows import PERMANENT_PREFIX
 from qlease.storage.records.store import RecordStore
 
 SUMMARY_KEY: Final = f"{PERMANENT_PREFIX}summary/"
+LINEAGE_KEY: Final = f"{PERMANENT_PREFIX}lineage/"
 PERIOD_PREFIX: Final = f"{PERMANENT_PREFIX}period/"
 USER_PREFIX: Final = f"{PERMANENT_PREFIX}user/"
 ERASURE_PREFIX: Final = "erasure/"
@@ -47,6 +49,35 @@ class Summary(msgspec.Struct):
         return RowWrite(SUMMARY_KEY, msgspec.msgpack.encode(self))
 
 
+class Origin(NamedTuple):
+    """The bundles of one creator in one store."""
+
+    url: str
+    creator: str
+
+
+class Lineage(msgspec.Struct, frozen=True):
+    """`instance_ids` are the instances that have led this log, the present one last. Release 0.7.0 ignores the row.
+
+    Only `founder_id` claims the bundles of 0.7.0 without an admin's request. The stores at `urls` have had an identity.
+    `foreign_origins` had another owner at their last check. The user rows of `recount_groups` may count too much.
+    """
+
+    cluster_id: str
+    founder_id: str | None
+    instance_ids: list[str] = []
+    urls: list[str] = []
+    foreign_origins: list[Origin] = []
+    recount_groups: list[int] = []
+
+    def list_deleters(self, registry: Registry, creator: str, instance_id: str) -> set[str]:
+        """Return the instances whose deletion markers apply to `instance_id`, whose own deletions are in its rows."""
+        return (registry.list_owners(creator) | set(self.instance_ids)) - {instance_id}
+
+    def build_write(self) -> RowWrite:
+        return RowWrite(LINEAGE_KEY, msgspec.msgpack.encode(self))
+
+
 class Period(msgspec.Struct, array_like=True):
     number: int
     start_us: int
@@ -62,6 +93,11 @@ class UserPeriods(msgspec.Struct, array_like=True):
 
     mask: bytes = b""
     stored_bytes: int = 0
+
+    def build_write(self, group: int, user: str) -> RowWrite:
+        return RowWrite(
+            f"{USER_PREFIX}{group}/{user}", msgspec.msgpack.encode(self), user, group + 1 if self.mask else 0
+        )
 
 
 class Erasure(msgspec.Struct, frozen=True, array_like=True):
@@ -110,6 +146,12 @@ class PeriodRows:
     def get_summary(self) -> Summary:
         return self._find_row(SUMMARY_KEY, Summary) or Summary()
 
+    def find_lineage(self) -> Lineage | None:
+        return self._find_row(LINEAGE_KEY, Lineage)
+
+    def get_user_periods(self, group: int, user: str) -> UserPeriods:
+        return self._find_row(f"{USER_PREFIX}{group}/{user}", UserPeriods) or UserPeriods()
+
     def find_period(self, number: int) -> Period | None:
         return self._find_row(f"{PERIOD_PREFIX}{number}", Period)
 
@@ -135,26 +177,34 @@ class PeriodRows:
         """Yield a write for each user in `byte_changes`. Of those, only `users` have a program in `period`."""
         index, bit = divmod(period, PERIODS_PER_USER_ROW)
         for user, byte_count in byte_changes.items():
-            row = self._find_row(key := f"{USER_PREFIX}{index}/{user}", UserPeriods) or UserPeriods()
+            row = self.get_user_periods(index, user)
             mask = int.from_bytes(row.mask) & ~(1 << bit) | (user in users) << bit
             row = UserPeriods(mask.to_bytes(-(-mask.bit_length() // 8)), row.stored_bytes + byte_count)
-            yield RowWrite(key, msgspec.msgpack.encode(row), user, index + 1 if mask else 0)
+            yield row.build_write(index, user)
 
     def is_erased(self, program_id: str) -> bool:
         return self._records.get(ERASURE_PREFIX + program_id) is not None
 
     def list_erased_ids(self, period: int) -> set[str]:
+        return set(self.list_erasures(period))
+
+    def list_erasures(self, period: int) -> dict[str, Erasure]:
         rows = self._records.scan(ERASURE_PREFIX, str(period), None, _ALL_ROWS)
-        return {key.removeprefix(ERASURE_PREFIX) for key, _, _ in rows}
+        return {key.removeprefix(ERASURE_PREFIX): msgspec.msgpack.decode(value, type=Erasure) for key, _, value in rows}
 
     def find_last_erasure(self, before_period: int | None) -> int | None:
         """Return the last period below `before_period` that has an erasure."""
         rows = self._records.scan(ERASURE_PREFIX, None, None if before_period is None else before_period + 1, 1)
         return rows[0][1] - 1 if rows else None
 
-    def list_sweeps(self, before_us: int, limit: int) -> list[Sweep]:
+    def list_sweeps(self, before_us: int | None, limit: int) -> list[Sweep]:
         rows = self._records.scan(SWEEP_PREFIX, None, before_us, limit, oldest_first=True)
         return [msgspec.msgpack.decode(value, type=Sweep) for _, _, value in rows]
+
+    def list_job_prefixes(self) -> list[tuple[str, str]]:
+        """Return the URL and the prefix of each sweep and of the pending bundle."""
+        jobs: list[Sweep | PendingBundle | None] = [*self.list_sweeps(None, _ALL_ROWS), self.find_pending_bundle()]
+        return [(job.url, job.prefix) for job in jobs if job is not None]
 
     def _iterate_user_periods(self, user: str, last_number: int) -> Iterator[int]:
         order = last_number // PERIODS_PER_USER_ROW + 2

@@ -1,5 +1,6 @@
 """Reads archived programs from a cache of verified values."""
 
+import functools
 from collections import OrderedDict
 from collections.abc import Callable, Hashable, Iterator
 from functools import partial
@@ -7,10 +8,11 @@ from typing import Any, Final, NamedTuple, TypeVar, cast
 
 import msgspec
 
-from qlease.ledger.archive import bundles
+from qlease.ledger.archive import bundles, registry
 from qlease.ledger.archive.bundles import Bundle, Extent, Head, Manifest, ProgramEntry
 from qlease.ledger.archive.index import ProgramIndex
-from qlease.ledger.archive.periods import Period, PeriodRows
+from qlease.ledger.archive.periods import Lineage, Period, PeriodRows
+from qlease.ledger.archive.registry import Instance, get_creator
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.stored.programs import DELETED_TOMBSTONE, ClosedProgram, RowReader, decode_program
 from qlease.model.errors import ArchiveDamagedError, UnavailableError
@@ -28,6 +30,7 @@ StoreOpener = Callable[[str], ObjectStore]
 
 class ArchivedProgram(ClosedProgram, kw_only=True):
     period: int
+    bundle: Bundle
     read_row: RowReader
 
 
@@ -53,14 +56,25 @@ def refuse_store(url: str) -> ObjectStore:
 
 
 class ArchiveReader:
-    """With `is_blocking`, a read fetches what the cache lacks. Otherwise it raises `CacheMissError`."""
+    """With `is_blocking`, a read fetches what the cache lacks. Otherwise it raises `CacheMissError`.
 
-    def __init__(self, state: LedgerState, open_store: StoreOpener = refuse_store, is_blocking: bool = True) -> None:
+    With `get_instance`, it also applies the deletion markers of other instances.
+    """
+
+    def __init__(
+        self,
+        state: LedgerState,
+        open_store: StoreOpener = refuse_store,
+        is_blocking: bool = True,
+        get_instance: Callable[[], Instance] | None = None,
+    ) -> None:
         self.rows = PeriodRows(state.records)
         self.index = ProgramIndex(state.records.get, lambda: state.record.archive_revision)
         self._state = state
         self._open_store = open_store
         self._is_blocking = is_blocking
+        self._get_instance = get_instance
+        self._find_lineage = functools.lru_cache(1)(lambda _: self.rows.find_lineage())
         self._cache: OrderedDict[Hashable, Fetched] = OrderedDict()
         self._cached_bytes = 0
 
@@ -88,7 +102,19 @@ class ArchiveReader:
         return summary.program_count > 0 and summary.end_us >= submitted_us
 
     def load_manifest(self, bundle: Bundle) -> Manifest:
-        return cast(Manifest, self._load_value(bundle, partial(self._fetch_manifest, bundle)))
+        fetch = partial(self._fetch_manifest, bundle, self._get_lineage(), bundles.read_manifest)
+        return cast(Manifest, self._load_value(bundle, fetch))
+
+    def store_marker(self, program: ArchivedProgram) -> None:
+        """Return once the store has a marker for the deletion of `program`. Like a read, this may need a fetch."""
+        assert self._get_instance is not None
+        bundle, program_id, instance_id = program.bundle, program.status.id, self._get_instance().id
+
+        def put_marker() -> Fetched:
+            bundles.put_marker(self._open_store(bundle.url), bundle, instance_id, program_id)
+            return Fetched(key, None, _ITEM_BYTES)
+
+        self._load_value(key := (bundle.prefix, program_id), put_marker)
 
     def load_program(self, period: int, bundle: Bundle, program_id: str) -> ArchivedProgram | bytes:
         manifest = self.load_manifest(bundle)
@@ -96,7 +122,7 @@ class ArchiveReader:
             return manifest.tombstones[program_id]
 
         def load_extent(extent: Extent, decode: Callable[[bytes], T]) -> T:
-            fetch = partial(self._fetch_extent, bundle, manifest, entry, extent, decode)
+            fetch = partial(self._fetch_extent, bundle, self._get_lineage(), manifest, entry, extent, decode)
             return cast(T, self._load_value(extent.digest, fetch))
 
         def read_row(key: str) -> bytes | None:
@@ -104,7 +130,7 @@ class ArchiveReader:
 
         head = load_extent(entry.head, partial(msgspec.msgpack.decode, type=Head))
         fields = msgspec.structs.asdict(decode_program(head.program))
-        return ArchivedProgram(**fields, period=period, read_row=read_row)
+        return ArchivedProgram(**fields, period=period, bundle=bundle, read_row=read_row)
 
     def iterate_manifests(self) -> Iterator[tuple[Period, Bundle, Manifest]]:
         """Yield every bundle, which is too slow for a running replica."""
@@ -129,24 +155,55 @@ class ArchiveReader:
         self._cache.move_to_end(key)
         return self._cache[key].value
 
-    def _fetch_manifest(self, bundle: Bundle) -> Fetched:
-        return _wrap_manifest(bundle, bundles.read_manifest(self._open_store(bundle.url), bundle))
+    def _get_lineage(self) -> Lineage | None:
+        return self._find_lineage(self._state.record.archive_revision)
+
+    def _fetch_manifest(
+        self, bundle: Bundle, lineage: Lineage | None, read_manifest: Callable[[ObjectStore, Bundle], Manifest]
+    ) -> Fetched:
+        store = self._open_store(bundle.url)
+        # A marker is deleted after the manifests that it amends, so it is listed before them.
+        marked_ids = self._list_marked_ids(store, bundle, lineage)
+        try:
+            manifest = bundles.hide_programs(read_manifest(store, bundle), marked_ids)
+        except ObjectMissingError:
+            if lineage is not None and bundle.url in lineage.urls:
+                registry.read_identified_registry(store, bundle.url, lineage.cluster_id)
+            raise
+        return Fetched(bundle, manifest, _ITEM_BYTES * (1 + len(manifest.programs) + len(manifest.tombstones)))
+
+    def _list_marked_ids(self, store: ObjectStore, bundle: Bundle, lineage: Lineage | None) -> set[str]:
+        if (
+            self._get_instance is None
+            or (creator := get_creator(bundle.prefix)) == (instance := self._get_instance()).id
+        ):
+            return set()
+        if not (markers := list(filter(bundles.is_marker, store.list_objects(bundle.prefix)))):
+            return set()
+        lineage, found = (
+            lineage or Lineage(instance.cluster_id, None),
+            registry.read_registry(store, instance.cluster_id),
+        )
+        return bundles.list_marked_ids(markers, lineage.list_deleters(found, creator, instance.id))
 
     def _fetch_extent(
-        self, bundle: Bundle, manifest: Manifest, entry: ProgramEntry, extent: Extent, decode: Callable[[bytes], object]
+        self,
+        bundle: Bundle,
+        lineage: Lineage | None,
+        manifest: Manifest,
+        entry: ProgramEntry,
+        extent: Extent,
+        decode: Callable[[bytes], object],
     ) -> Fetched:
         """If a later generation has replaced the pack, return that generation's manifest instead."""
         store = self._open_store(bundle.url)
         try:
             content = bundles.read_extent(store, bundle.prefix, manifest, entry, extent)
         except ObjectMissingError:
-            if (later := bundles.read_complete_manifest(store, bundle)).generation > manifest.generation:
-                return _wrap_manifest(bundle, later)
+            later = self._fetch_manifest(bundle, lineage, lambda *arguments: bundles.survey_bundle(*arguments).manifest)
+            if later.value.generation > manifest.generation:
+                return later
             raise
         value = decode(content)
         row_count = len(value.rows) if isinstance(value, Head) else 0
         return Fetched(extent.digest, value, len(content) + _ITEM_BYTES * (1 + row_count))
-
-
-def _wrap_manifest(bundle: Bundle, manifest: Manifest) -> Fetched:
-    return Fetched(bundle, manifest, _ITEM_BYTES * (1 + len(manifest.programs) + len(manifest.tombstones)))

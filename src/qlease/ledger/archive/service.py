@@ -8,15 +8,20 @@ from typing import Final, NamedTuple, TypeVar
 
 from qlease.ledger.archive.archiver import Archiver
 from qlease.ledger.archive.fetcher import Fetcher
+from qlease.ledger.archive.ownership import Ownership
 from qlease.ledger.archive.reader import ArchiveReader, CacheMissError, StoreOpener, refuse_store
+from qlease.ledger.archive.registry import Instance, derive_instance_id
 from qlease.ledger.archive.uploads import StoreAccess
 from qlease.ledger.archive.verification import ObjectVerifier
 from qlease.ledger.leader.deletion import ProgramDeleter
 from qlease.ledger.leader.queries import merge_statuses
 from qlease.ledger.leader.tasks import TaskRunner
+from qlease.ledger.state.access import find_caller_error
 from qlease.ledger.state.machine import LedgerState
-from qlease.model.errors import InvalidInputError, QleaseError
+from qlease.model.errors import ConflictError, InvalidInputError, QleaseError
 from qlease.model.program import ProgramStatus
+from qlease.protocol.layout import get_group_name
+from qlease.protocol.ledger_api import Caller
 from qlease.protocol.node import Environment
 from qlease.raft.replica import Replica
 from qlease.raft.service import fail_on_error
@@ -31,10 +36,16 @@ Callback = Callable[[], None]
 
 
 class ArchiveDriver(NamedTuple):
-    """The I/O that a process gives to the archive. `executor` must run its jobs concurrently."""
+    """The I/O that a process gives to the archive. `executor` must run its jobs concurrently.
+
+    All copies of a cluster have its `cluster_id`. `directory_id` differs in a copy of the data directory, and is equal
+    for all replicas of a shard.
+    """
 
     open_store: StoreOpener
     executor: Executor
+    cluster_id: str = ""
+    directory_id: str = ""
 
 
 def build_thread_executor(call_soon_threadsafe: Callable[[Callback], object]) -> Executor:
@@ -74,7 +85,7 @@ class ArchiveService:
 
     def __init__(self, replica: Replica, state: LedgerState) -> None:
         self.driver = ArchiveDriver(refuse_store, _run_inline)
-        self.reader = ArchiveReader(state, self._open_store, is_blocking=False)
+        self.reader = ArchiveReader(state, self._open_store, is_blocking=False, get_instance=self._build_instance)
         self.verifier = ObjectVerifier(replica, self._open_store, self._submit_job)
         self._fetcher = Fetcher(self.reader, self._submit_job)
         self._replica = replica
@@ -82,7 +93,13 @@ class ArchiveService:
 
     def start_term(self) -> "ArchiveLeader":
         access = StoreAccess(TaskRunner(self._replica), self._open_store, self._submit_job, self.verifier)
-        return ArchiveLeader(access, self._state, self.reader, self._fetcher)
+        return ArchiveLeader(access, self._state, self.reader, self._fetcher, self._build_instance())
+
+    def _build_instance(self) -> Instance:
+        superblock, (_, _, cluster_id, directory_id) = self._replica.storage.superblock, self.driver
+        group = get_group_name(self._replica.name)
+        instance_id = derive_instance_id(group, superblock.history_id, cluster_id, directory_id)
+        return Instance(cluster_id, instance_id, bool(superblock.restored_member_ids or superblock.first_log_index))
 
     def _open_store(self, url: str) -> ObjectStore:
         return self.driver.open_store(url)
@@ -94,11 +111,15 @@ class ArchiveService:
 class ArchiveLeader:
     """The archive's work of one term, which ends with `runner`."""
 
-    def __init__(self, access: StoreAccess, state: LedgerState, reader: ArchiveReader, fetcher: Fetcher) -> None:
+    def __init__(
+        self, access: StoreAccess, state: LedgerState, reader: ArchiveReader, fetcher: Fetcher, instance: Instance
+    ) -> None:
         self.runner = access.runner
-        self.deleter = ProgramDeleter(self.runner, state)
-        self.archiver = Archiver(access, state, reader, self.deleter)
+        self.deleter = ProgramDeleter(self.runner, state, reader)
+        self._ownership = Ownership(access, reader.rows, instance)
+        self.archiver = Archiver(access, state, reader, self.deleter, self._ownership)
         self._access = access
+        self._state = state
         self._reader = reader
         self._fetcher = fetcher
         # The sender and the ID of each request that has a task, so that a retransmission starts none.
@@ -126,20 +147,37 @@ class ArchiveLeader:
             self._start_request(reply, fetch, lambda archived: reply.send(merge_statuses(local, archived, limit)))
 
     def probe_store(self, url: str, reply: Reply) -> None:
-        """Reply once each kind of request has succeeded on a small object."""
+        """Reply once each kind of request has succeeded on a small object, and the store has its identity."""
 
         async def run_probe() -> None:
             try:
+                if await self._ownership.is_url_known(url):
+                    await self._ownership.load_registry(url)
+                else:
+                    await self._access.call_store(url, lambda store: store.create_root())
                 content = self.runner.replica.environment.random.randbytes(16)
                 name = (await self._access.upload_object(url, _PROBE_PREFIX, 0, "probe", content)).name
                 await self._access.call_store(url, lambda store: store.list_objects(_PROBE_PREFIX))
                 await self._access.call_store(url, lambda store: store.delete_object(f"{_PROBE_PREFIX}/{name}"))
+                await self._ownership.accept_store(url)
             except QleaseError as error:
                 refusal = InvalidInputError(f"the archive is not changed, because {error.message}")
                 refusal.is_state_dependent = True
                 raise refusal from None
 
         self._start_request(reply, run_probe, reply.send)
+
+    def take_over(self, caller: Caller | None, reply: Reply) -> None:
+        if (error := find_caller_error(self._state.record, caller)) is not None:
+            raise error
+
+        async def claim_bundles() -> None:
+            try:
+                await self._ownership.take_over()
+            except QleaseError as error:
+                raise ConflictError(f"the take-over is incomplete, because {error.message}") from None
+
+        self._start_request(reply, claim_bundles, reply.send)
 
     def _start_request(self, reply: Reply, compute: Callable[[], Awaitable[T]], on_done: Callable[[T], None]) -> None:
         async def run_request() -> None:

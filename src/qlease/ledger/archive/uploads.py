@@ -2,16 +2,20 @@
 
 from collections.abc import Callable, Collection, Mapping
 from functools import partial
-from typing import TypeVar
+from typing import Any, Final, TypeVar
 
 from qlease.ledger.archive import bundles
-from qlease.ledger.archive.bundles import BUNDLE_VERSION, Bundle, Manifest, Pack, PackBuilder, PackChange
+from qlease.ledger.archive.bundles import Bundle, Manifest, Pack, PackBuilder, PackChange
 from qlease.ledger.archive.reader import StoreOpener
 from qlease.ledger.archive.verification import ObjectVerifier
-from qlease.ledger.leader.tasks import TaskRunner, run_job
+from qlease.ledger.leader.tasks import Future, TaskRunner, run_job
 from qlease.ledger.stored.programs import DELETED_TOMBSTONE, RowReader, decode_program, list_row_keys
+from qlease.model.time_units import SECOND
 from qlease.storage.job_queue import Executor
-from qlease.storage.object_store import ObjectStore
+from qlease.storage.object_store import REQUEST_TIMEOUT_S, ObjectStore, build_unavailable_error
+
+# A call has several requests. One to a network file system may never return.
+CALL_TIMEOUT_S: Final = 3 * REQUEST_TIMEOUT_S
 
 T = TypeVar("T")
 
@@ -26,19 +30,29 @@ class StoreAccess:
         self._open_store = open_store
         self._executor = executor
         self._verifier = verifier
+        # By URL, the last call that timed out. No other is made until it returns, so that threads do not accumulate.
+        self._late_calls: dict[str, Future[Any]] = {}
 
     async def call_store(self, url: str, job: Callable[[ObjectStore], T]) -> T:
-        return await run_job(self._executor, lambda: job(self._open_store(url)))
+        if url not in self._late_calls or self._late_calls[url].is_done:
+            future = run_job(self._executor, lambda: job(self._open_store(url)))
+            if await self.runner.wait_for(future, CALL_TIMEOUT_S * SECOND):
+                return await future
+            self._late_calls[url] = future
+        raise build_unavailable_error(url, f"a call has not returned within {CALL_TIMEOUT_S} s")
 
     async def upload_object(self, url: str, prefix: str, generation: int, kind: str, content: bytes) -> Pack:
         pack = await self.call_store(url, lambda store: bundles.put_object(store, prefix, generation, kind, content))
-        await self._verifier.verify_object(self.runner, url, prefix, pack.name)
+        await self.verify_object(url, prefix, pack.name)
         return pack
+
+    async def verify_object(self, url: str, prefix: str, name: str) -> None:
+        await self._verifier.verify_object(self.runner, url, prefix, name)
 
 
 class BundleUpload:
     def __init__(self, access: StoreAccess, url: str, prefix: str, generation: int) -> None:
-        self.manifest = Manifest(BUNDLE_VERSION, generation)
+        self.manifest = bundles.create_manifest(generation)
         self._access = access
         self._url = url
         self._prefix = prefix

@@ -1,7 +1,8 @@
 """Deletes closed programs, for their users and by retention.
 
 The state machine never reads the record store, so a command says what it removes. Each command therefore holds a lock
-on its programs, from the read on which it rests until it is applied.
+on its programs, from the read on which it rests until it is applied. For the same reason nothing expires while a
+new retention period is in the log but not applied, so that every deletion is logged under the period that it used.
 """
 
 import contextlib
@@ -9,9 +10,9 @@ from collections.abc import AsyncIterator, Callable, Collection
 from typing import Final
 
 from qlease.ledger.archive.periods import Erasure
-from qlease.ledger.archive.reader import ArchivedProgram
+from qlease.ledger.archive.reader import ArchivedProgram, ArchiveReader
 from qlease.ledger.leader.tasks import TaskRunner
-from qlease.ledger.state import commands
+from qlease.ledger.state import access, commands
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.stored.programs import ClosedProgram
 from qlease.model.errors import UnavailableError
@@ -26,8 +27,10 @@ RETENTION_BATCH_SIZE: Final = 100
 class ProgramDeleter:
     """The deletions of one term."""
 
-    def __init__(self, runner: TaskRunner, state: LedgerState) -> None:
+    def __init__(self, runner: TaskRunner, state: LedgerState, archive: ArchiveReader) -> None:
         self.locked_ids: set[str] = set()
+        self._proposed_retention_version = 0
+        self._archive = archive
         self._runner = runner
         self._state = state
         runner.start_task(self._run_retention())
@@ -35,7 +38,12 @@ class ProgramDeleter:
     def delete_program(
         self, program: ClosedProgram, caller: Caller | None = None, on_applied: Callable[[object], None] | None = None
     ) -> None:
-        """`program` was read in this step, and is not locked."""
+        """`program` was read in this step, and is not locked. An archived one may raise `CacheMissError`."""
+        if isinstance(program, ArchivedProgram):
+            if (error := access.find_caller_error(self._state.record, caller)) is not None:
+                raise error
+            # A restored backup has only this record of the deletion.
+            self._archive.store_marker(program)
 
         def release_lock(result: object) -> None:
             self.locked_ids.remove(program.status.id)
@@ -59,6 +67,17 @@ class ProgramDeleter:
         """Return the log time in microseconds since which `age_s` have certainly passed."""
         return max(self._runner.replica.compute_time_before(round(age_s * SECOND)) // 1000, 0)
 
+    def note_retention_change(self, version: int) -> None:
+        """Call this in the step that proposes the retention period of `version`."""
+        self._proposed_retention_version = max(self._proposed_retention_version, version)
+
+    def compute_expiry_us(self) -> int:
+        """Return the submission time before which a command that is proposed in this step may delete programs."""
+        record = self._state.record
+        if record.retention_s is None or record.retention_version < self._proposed_retention_version:
+            return 0
+        return self.compute_time_before(record.retention_s)
+
     async def wait_for_garbage_collection(self) -> None:
         """Keep the rows that await their deletion, which are part of each snapshot and delta, few."""
         await self._runner.commit()
@@ -73,9 +92,8 @@ class ProgramDeleter:
                     await self.wait_for_garbage_collection()
 
     def _delete_expired_programs(self) -> int:
-        if (retention_s := self._state.record.retention_s) is None:
+        if not (before_us := self.compute_expiry_us()):
             return 0
-        before_us = self.compute_time_before(retention_s)
         expired = self._state.program_store.list_programs(None, before_us, RETENTION_BATCH_SIZE, oldest_first=True)
         for program in expired:
             if program.status.id not in self.locked_ids:

@@ -2,11 +2,15 @@
 
 from collections.abc import Callable
 from random import Random
+from typing import Final
 
+from qlease.ledger.archive import registry
 from qlease.ledger.archive.service import ArchiveDriver
 from qlease.model.time_units import MILLISECOND
 from qlease.storage.object_store import build_missing_error, build_unavailable_error
 from qlease.verify.simulation.simulator import Process, Simulator
+
+_CLUSTER_ID: Final = "simulated"
 
 
 class SimulatedObjectStore:
@@ -21,7 +25,10 @@ class SimulatedObjectStore:
         self.latency_ns = (5 * MILLISECOND, 30 * MILLISECOND)
         self.visibility_delay_ns = 0
         self.failure_probability = self.write_corruption_probability = self.read_corruption_probability = 0.0
+        self.is_read_only = False
         self.unreachable_nodes: set[str] = set()
+        # A test changes this where a real cluster would run from a copy of its data directory.
+        self.directory_id = ""
         self.random = Random(f"{simulator.seed}/object-store")
         self.simulator = simulator
         self.visible_times_ns: dict[str, int] = {}
@@ -32,7 +39,13 @@ class SimulatedObjectStore:
             self.simulator.schedule(process.local_time_ns + delay_ns, job)
             process.call_later(delay_ns + MILLISECOND, on_done)
 
-        return ArchiveDriver(lambda url: _StoreClient(self, process.name, url), submit_job)
+        return ArchiveDriver(
+            lambda url: _StoreClient(self, process.name, url), submit_job, _CLUSTER_ID, self.directory_id
+        )
+
+    def put_identity(self, url: str) -> None:
+        """Leave what the probe of `qlease archive set` leaves."""
+        registry.put_identity(self.open_without_faults(url), _CLUSTER_ID)
 
     def open_without_faults(self, url: str) -> "_StoreClient":
         """Return a store with the present objects, as the audit needs it."""
@@ -47,9 +60,12 @@ class _StoreClient:
         self._node_name = node_name
         self._url = url
 
+    def create_root(self) -> None:
+        self._draw_failure()
+
     def put_object(self, name: str, content: bytes) -> None:
         store, key = self._store, f"{self._url}/{name}"
-        self._draw_failure()
+        self._draw_failure(is_write=True)
         store.objects[key] = self._corrupt_content(content, store.write_corruption_probability)
         store.visible_times_ns[key] = store.simulator.time_ns + store.visibility_delay_ns
         self._draw_failure()
@@ -67,12 +83,14 @@ class _StoreClient:
         return [key.removeprefix(start) for key in self._store.objects if key.startswith(start)]
 
     def delete_object(self, name: str) -> None:
-        self._draw_failure()
+        self._draw_failure(is_write=True)
         self._store.objects.pop(f"{self._url}/{name}", None)
         self._draw_failure()
 
-    def _draw_failure(self) -> None:
+    def _draw_failure(self, is_write: bool = False) -> None:
         store = self._store
+        if is_write and store.is_read_only:
+            raise build_unavailable_error(self._url, "it is read-only")
         if self._node_name in store.unreachable_nodes or store.random.random() < store.failure_probability:
             raise build_unavailable_error(self._url, "an injected failure")
 

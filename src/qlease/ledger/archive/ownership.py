@@ -1,0 +1,169 @@
+"""Decides whether a shard's leader may change a bundle, and keeps the row `Lineage`. `registry` explains the terms."""
+
+import contextlib
+from collections.abc import AsyncIterator, Callable
+from functools import partial
+from typing import Final, TypeVar
+
+from msgspec.structs import replace
+
+from qlease.ledger.archive import bundles, periods, registry
+from qlease.ledger.archive.bundles import Bundle
+from qlease.ledger.archive.periods import Lineage, Origin, PeriodRows
+from qlease.ledger.archive.registry import Claim, Instance, Registry, get_creator
+from qlease.ledger.archive.uploads import StoreAccess
+from qlease.ledger.state.commands import UpdateArchive, encode_command
+from qlease.model.errors import ArchiveDamagedError, ConflictError, QleaseError
+from qlease.protocol.archive import TAKE_OVER_COMMAND
+from qlease.storage.object_store import ObjectStore
+
+# A store without an identity is searched for the manifests of this many bundles.
+_MAX_PROOF_BUNDLES: Final = 8
+
+T = TypeVar("T")
+
+
+class Ownership:
+    """`lineage` includes every change that this term has proposed, so its tasks may change it concurrently."""
+
+    def __init__(self, access: StoreAccess, rows: PeriodRows, instance: Instance) -> None:
+        self.instance = instance
+        self._access = access
+        self._rows = rows
+        self._lineage: Lineage | None = None
+
+    @property
+    def lineage(self) -> Lineage:
+        if self._lineage is None:
+            founder_id = None if self.instance.is_restored else self.instance.id
+            self._lineage = self._rows.find_lineage() or Lineage(self.instance.cluster_id, founder_id)
+        return self._lineage
+
+    def change_lineage(self, **fields: object) -> UpdateArchive:
+        """Return the command that stores `fields`. The caller must propose it in this step."""
+        self._lineage = replace(self.lineage, **fields)
+        return UpdateArchive([self._lineage.build_write()])
+
+    async def register_instance(self) -> None:
+        """A new instance recounts every period, because another one may have deleted programs since the copy."""
+        if self.lineage.instance_ids[-1:] != [self.instance.id]:
+            earlier_ids = [item for item in self.lineage.instance_ids if item != self.instance.id]
+            groups = list(range(-(-self._rows.get_summary().period_count // periods.PERIODS_PER_USER_ROW)))
+            await self._commit_lineage(instance_ids=[*earlier_ids, self.instance.id], recount_groups=groups)
+
+    async def accept_store(self, url: str) -> None:
+        """Give the store at `url` its identity."""
+        put_identity = partial(registry.put_identity, cluster_id=self.instance.cluster_id)
+        await self._access.call_store(url, put_identity)
+        await self._add_url(url)
+
+    async def is_url_known(self, url: str) -> bool:
+        """Return whether `url` has had a store that may hold programs, which no other store must replace."""
+        return url in self.lineage.urls or bool(await self._list_latest_bundles(url))
+
+    async def load_registry(self, url: str) -> Registry:
+        """Raise unless the store has its identity. A committed manifest proves that of a store of release 0.7.0."""
+        cluster_id = self.instance.cluster_id
+        found = await self._access.call_store(url, partial(registry.read_registry, cluster_id=cluster_id))
+        if not found.has_identity:
+            identify = partial(_identify_store, cluster_id, await self._list_latest_bundles(url))
+            if not await self._access.call_store(url, identify):
+                raise registry.build_identity_error(url, cluster_id)
+        await self._add_url(url)
+        return found
+
+    async def check_ownership(self, url: str, prefix: str) -> tuple[bool, Registry]:
+        """Return whether this instance owns the objects under `prefix`, and the store's registry."""
+        origin, found, instance_id = Origin(url, get_creator(prefix)), await self.load_registry(url), self.instance.id
+        is_unclaimed = prefix.startswith(f"{origin.creator}/") and origin.creator not in found.claims
+        if is_unclaimed and self.lineage.founder_id == instance_id:
+            found = await self._access.call_store(url, partial(self._claim_bundles, origin, is_forced=False))
+        is_owner = found.get_owner(origin.creator) == instance_id
+        await self._record_origin(origin, is_owner)
+        return is_owner, found
+
+    async def require_ownership(self, url: str, prefix: str) -> None:
+        if not (await self.check_ownership(url, prefix))[0]:
+            raise _build_fenced_error(url)
+
+    async def call_as_owner(self, url: str, prefix: str, job: Callable[[ObjectStore], T]) -> T:
+        """Run `job` if the same store has just shown its identity, and that this instance owns `prefix`."""
+
+        def check_and_run(store: ObjectStore) -> T:
+            found = registry.read_identified_registry(store, url, self.instance.cluster_id)
+            if found.get_owner(get_creator(prefix)) != self.instance.id:
+                raise _build_fenced_error(url)
+            return job(store)
+
+        return await self._access.call_store(url, check_and_run)
+
+    async def take_over(self) -> None:
+        """Claim all that the shard's rows point to. A store that fails does not keep the others from being claimed."""
+        origins = set(self.lineage.foreign_origins)
+        origins.update(Origin(url, get_creator(prefix)) for url, prefix in self._rows.list_job_prefixes())
+        async for bundle in self._iterate_bundles():
+            origins.add(Origin(bundle.url, get_creator(bundle.prefix)))
+        errors = []
+        for origin in sorted(origins):
+            try:
+                await self.load_registry(origin.url)
+                found = await self._access.call_store(origin.url, partial(self._claim_bundles, origin, is_forced=True))
+            except QleaseError as error:
+                errors.append(error)
+            else:
+                await self._record_origin(origin, found.get_owner(origin.creator) == self.instance.id)
+        if errors:
+            raise errors[0]
+
+    def _claim_bundles(self, origin: Origin, store: ObjectStore, is_forced: bool) -> Registry:
+        """Unless `is_forced`, an existing claim stays the last."""
+        read_registry = partial(registry.read_identified_registry, store, origin.url, self.instance.cluster_id)
+        claims = (found := read_registry()).claims.get(origin.creator, [])
+        if found.get_owner(origin.creator) == self.instance.id or (claims and not is_forced):
+            return found
+        number = max((claim.number for claim in claims), default=0) + is_forced
+        registry.put_claim(store, self.instance.cluster_id, origin.creator, Claim(number, self.instance.id))
+        return read_registry()
+
+    async def _record_origin(self, origin: Origin, is_owner: bool) -> None:
+        if (origin in self.lineage.foreign_origins) == is_owner:
+            await self._commit_lineage(foreign_origins=sorted({origin} ^ {*self.lineage.foreign_origins}))
+
+    async def _add_url(self, url: str) -> None:
+        if url not in self.lineage.urls:
+            await self._commit_lineage(urls=[*self.lineage.urls, url])
+
+    async def _commit_lineage(self, **fields: object) -> None:
+        await self._access.runner.commit(encode_command(self.change_lineage(**fields)))
+
+    async def _iterate_bundles(self) -> AsyncIterator[Bundle]:
+        for number in reversed(range(self._rows.get_summary().period_count)):
+            await self._access.runner.share_loop()
+            for bundle in period.bundles if (period := self._rows.find_period(number)) else ():
+                yield bundle
+
+    async def _list_latest_bundles(self, url: str) -> list[Bundle]:
+        found = []
+        async for bundle in self._iterate_bundles():
+            if bundle.url == url:
+                found.append(bundle)
+            if len(found) == _MAX_PROOF_BUNDLES:
+                break
+        return found
+
+
+def _identify_store(cluster_id: str, committed_bundles: list[Bundle], store: ObjectStore) -> bool:
+    """Store the identity if the manifest of one of `committed_bundles` is readable."""
+    for bundle in committed_bundles:
+        with contextlib.suppress(ArchiveDamagedError):
+            bundles.read_manifest(store, bundle)
+            registry.put_identity(store, cluster_id)
+            return True
+    return False
+
+
+def _build_fenced_error(url: str) -> ConflictError:
+    return ConflictError(
+        f"another cluster has taken over this one's objects at {url}, so this one no longer changes them; "
+        f"if that cluster is gone, run `{TAKE_OVER_COMMAND}`"
+    )

@@ -1,0 +1,93 @@
+"""A cluster's objects under `clusters/ID/`, which identify the store and say who may erase which bundles.
+
+An *instance* is one history of a shard in one data directory. A restore, a forced recovery and a copy of the directory
+each begin another. A bundle's prefix names the instance that is its *creator*, which owns it until another one stores
+a *claim*. The bundles of releases up to 0.7.0 have the shard's name as their creator, and so need a claim.
+
+The objects are empty, so one listing shows the identity and the claims together. The functions with a `store` block.
+"""
+
+import hashlib
+from collections import defaultdict
+from typing import Final, NamedTuple
+
+from qlease.storage.object_store import ObjectStore, StoreUnavailableError, build_unavailable_error
+
+_IDENTITY_NAME: Final = "identity"
+_CLAIM_SUFFIX: Final = ".claim"
+
+
+class Instance(NamedTuple):
+    """`cluster_id` is equal in all copies of a cluster. If `is_restored`, its history began from another's data."""
+
+    cluster_id: str
+    id: str
+    is_restored: bool
+
+
+class Claim(NamedTuple):
+    number: int
+    instance_id: str
+
+
+class Registry(NamedTuple):
+    """`claims` is keyed by creator."""
+
+    has_identity: bool
+    claims: dict[str, list[Claim]]
+
+    def get_owner(self, creator: str) -> str:
+        return max(self.claims[creator]).instance_id if creator in self.claims else creator
+
+    def list_owners(self, creator: str) -> set[str]:
+        """Return the present owner and all earlier ones."""
+        return {creator, *(claim.instance_id for claim in self.claims.get(creator, ()))}
+
+
+def derive_instance_id(group: str, history_id: int, cluster_id: str, directory_id: str) -> str:
+    return hashlib.sha256(repr((group, history_id, cluster_id, directory_id)).encode()).hexdigest()[:16]
+
+
+def build_prefix(group: str, instance_id: str, random_name: str) -> str:
+    return f"{group}/{random_name[:2]}/{instance_id}-{random_name[2:]}"
+
+
+def get_creator(prefix: str) -> str:
+    group, _, name = prefix.split("/")
+    return name.partition("-")[0] if "-" in name else group
+
+
+def read_registry(store: ObjectStore, cluster_id: str) -> Registry:
+    names, claims = store.list_objects(_get_directory(cluster_id)), defaultdict(list)
+    for name in names:
+        if name.endswith(_CLAIM_SUFFIX):
+            creator, number, instance_id = name.removesuffix(_CLAIM_SUFFIX).split(".")
+            claims[creator].append(Claim(int(number), instance_id))
+    return Registry(_IDENTITY_NAME in names, dict(claims))
+
+
+def read_identified_registry(store: ObjectStore, url: str, cluster_id: str) -> Registry:
+    """Raise `StoreUnavailableError` unless `store`, which is at `url`, is the one that `archive set` accepted."""
+    if not (registry := read_registry(store, cluster_id)).has_identity:
+        raise build_identity_error(url, cluster_id)
+    return registry
+
+
+def put_identity(store: ObjectStore, cluster_id: str) -> None:
+    store.put_object(f"{_get_directory(cluster_id)}/{_IDENTITY_NAME}", b"")
+
+
+def put_claim(store: ObjectStore, cluster_id: str, creator: str, claim: Claim) -> None:
+    store.put_object(f"{_get_directory(cluster_id)}/{creator}.{claim.number}.{claim.instance_id}{_CLAIM_SUFFIX}", b"")
+
+
+def build_identity_error(url: str, cluster_id: str) -> StoreUnavailableError:
+    return build_unavailable_error(
+        url,
+        f"it lacks the object {_get_directory(cluster_id)}/{_IDENTITY_NAME}, so it may not be the store that "
+        "`qlease archive set` accepted; check its mount or AWS_ENDPOINT_URL",
+    )
+
+
+def _get_directory(cluster_id: str) -> str:
+    return f"clusters/{cluster_id}"

@@ -1,0 +1,261 @@
+"""A restored or copied cluster shares its archived programs with the original, and erases none until it takes over."""
+
+from unittest import mock
+
+import pytest
+
+from qlease.ledger.archive import archiver, periods
+from qlease.ledger.archive.eraser import SWEEP_DELAY_S
+from qlease.ledger.archive.ownership import Ownership
+from qlease.model.errors import ArchiveDamagedError, UnavailableError
+from qlease.model.time_units import SECOND
+from qlease.protocol import ledger_api as api
+from tests.archive import harness
+from tests.archive.harness import (
+    archive_programs,
+    assert_is_deleted,
+    call_shard,
+    close_programs,
+    copy_disks,
+    get_leader,
+    is_in_store,
+    run_from_disks,
+    wait_until,
+)
+from tests.expected_failures import expect_failure
+
+COPY_KINDS = ["restore", "directory"]
+
+
+def create_copy(cluster, kind):
+    """Return the arguments with which `run_from_disks` starts a copy of the shard as it is now."""
+    if kind == "restore":
+        return {"disks": harness.back_up_shard(cluster)}
+    return {"disks": copy_disks(cluster), "directory_id": "copy"}
+
+
+def archive_new_programs(cluster, users):
+    jobs = close_programs(cluster, users)
+    archive_programs(cluster)
+    cluster.simulator.run_for(2 * SECOND)
+    return jobs
+
+
+def delete_program(cluster, job):
+    call_shard(cluster, api.DeleteProgram(job.id, None))
+
+
+def convert_to_release_0_7(cluster, users):
+    """Archive programs, and return them and disks that have only the rows and objects of release 0.7.0."""
+
+    async def check_ownership(*_):
+        return True, None
+
+    async def call_as_owner(*_):
+        pass
+
+    with (
+        mock.patch.object(archiver, "build_prefix", lambda group, _, name: f"{group}/{name[:2]}/{name[2:]}"),
+        mock.patch.object(periods, "LINEAGE_KEY", "archive-unused/"),
+        mock.patch.multiple(Ownership, check_ownership=check_ownership, call_as_owner=call_as_owner),
+    ):
+        jobs = archive_new_programs(cluster, users)
+    for name in set(cluster.object_store.objects) - harness.list_bundle_objects(cluster):
+        del cluster.object_store.objects[name]
+    return jobs, copy_disks(cluster)
+
+
+@pytest.mark.parametrize("kind", COPY_KINDS)
+@pytest.mark.parametrize("cause", ["user", "retention"])
+def test_deletion_in_a_copy_leaves_the_programs_of_the_original(cluster, kind, cause):
+    jobs = archive_new_programs(cluster, ["researcher"] * 6)
+    expected, objects = [harness.read_program(cluster, job) for job in jobs], set(cluster.object_store.objects)
+    original = copy_disks(cluster)
+    run_from_disks(cluster, duration_s=0, **create_copy(cluster, kind))
+    if cause == "retention":
+        harness.set_retention(cluster, 1)
+    else:
+        for job in jobs:
+            delete_program(cluster, job)
+    cluster.simulator.run_for(2 * SWEEP_DELAY_S * SECOND)
+    for job in jobs:
+        assert_is_deleted(cluster, job)
+    status = harness.get_status(cluster)
+    assert (status.has_foreign_objects, status.program_count, status.unerased_count, status.error) == (True, 0, 6, None)
+    assert harness.get_stored_bytes(cluster) == 0 and objects <= set(cluster.object_store.objects)
+    harness.set_retention(cluster, None)
+    run_from_disks(cluster, original)
+    assert [harness.read_program(cluster, job) for job in jobs] == expected
+    assert not harness.get_status(cluster).has_foreign_objects
+
+
+@pytest.mark.parametrize("kind", COPY_KINDS)
+def test_copy_erases_its_own_programs_at_once_and_inherited_ones_after_a_take_over(cluster, kind):
+    inherited, kept = archive_new_programs(cluster, ["researcher"] * 2)
+    expected = harness.read_program(cluster, kept)
+    run_from_disks(cluster, duration_s=0, **create_copy(cluster, kind))
+    (own,) = archive_new_programs(cluster, ["researcher"])
+    for job in (inherited, own):
+        delete_program(cluster, job)
+    wait_until(cluster, lambda: not is_in_store(cluster, own))
+    assert is_in_store(cluster, inherited)
+    harness.take_over(cluster)
+    cluster.simulator.run_for(5 * SECOND)
+    assert not is_in_store(cluster, inherited) and harness.read_program(cluster, kept) == expected
+    assert harness.list_bundle_objects(cluster) == harness.list_used_objects(cluster)
+    status = harness.get_status(cluster)
+    assert (status.has_foreign_objects, status.program_count, status.unerased_count) == (False, 1, 0)
+
+
+def test_take_over_stops_the_original_until_it_takes_over_again(cluster):
+    (archived,) = archive_new_programs(cluster, ["researcher"])
+    original = copy_disks(cluster)
+    run_from_disks(cluster, harness.back_up_shard(cluster), 0)
+    harness.take_over(cluster)
+    run_from_disks(cluster, original, 0)
+    delete_program(cluster, archived)
+    (later,) = close_programs(cluster, ["researcher"])
+    cluster.simulator.run_for(2 * SWEEP_DELAY_S * SECOND)
+    assert is_in_store(cluster, archived) and not is_in_store(cluster, later)
+    assert "has taken over" in harness.get_status(cluster).error
+    harness.take_over(cluster)
+    wait_until(cluster, lambda: is_in_store(cluster, later) and not is_in_store(cluster, archived))
+
+
+@pytest.mark.parametrize("kind", COPY_KINDS)
+def test_copy_does_not_sweep_the_upload_of_the_original(cluster, kind):
+    close_programs(cluster, ["researcher"])
+    harness.set_archive(cluster)
+    harness.wait_for_object(cluster, ".pack")
+    packs, store = harness.list_bundle_objects(cluster), cluster.object_store
+    store.failure_probability = 1
+    run_from_disks(cluster, duration_s=0, **create_copy(cluster, kind))
+    harness.set_archive(cluster, None)
+    cluster.simulator.run_for(2 * SECOND)
+    store.failure_probability = 0
+    cluster.simulator.run_for(3 * SWEEP_DELAY_S * SECOND)
+    assert harness.list_bundle_objects(cluster) == packs
+
+
+def test_upload_whose_pack_has_vanished_is_not_committed(cluster):
+    (job,) = close_programs(cluster, ["researcher"])
+    expected, objects = harness.read_program(cluster, job), cluster.object_store.objects
+    harness.set_archive(cluster)
+    harness.wait_for_object(cluster, ".manifest")
+    del objects[next(name for name in objects if name.endswith(".pack"))]
+    archive_programs(cluster)
+    harness.restart_shard(cluster)
+    assert harness.read_program(cluster, job) == expected
+
+
+def test_copy_does_not_use_an_upload_that_lacks_rows(cluster):
+    (job,) = close_programs(cluster, ["researcher"])
+    expected = harness.read_program(cluster, job)
+    with mock.patch("qlease.ledger.archive.uploads.list_row_keys", lambda _: []):
+        harness.set_archive(cluster)
+        harness.wait_for_object(cluster, ".manifest")
+    run_from_disks(cluster, harness.back_up_shard(cluster), 5)
+    assert not harness.list_program_keys(get_leader(cluster)) and harness.read_program(cluster, job) == expected
+
+
+def test_deletion_is_refused_while_the_store_rejects_writes(cluster):
+    (job,) = archive_new_programs(cluster, ["researcher"])
+    expected = harness.read_program(cluster, job)
+    cluster.object_store.is_read_only = True
+    with pytest.raises(UnavailableError):
+        delete_program(cluster, job)
+    assert harness.read_program(cluster, job) == expected
+
+
+@pytest.mark.parametrize("deleter", ["original", "copy"])
+def test_deletion_holds_through_a_restore_that_precedes_its_erasure(cluster, deleter):
+    deleted, kept = archive_new_programs(cluster, ["colleague", "researcher"])
+    if deleter == "copy":
+        run_from_disks(cluster, harness.back_up_shard(cluster, 98), 2)
+    backup = harness.back_up_shard(cluster)
+    delete_program(cluster, deleted)
+    cluster.object_store.is_read_only = True
+    run_from_disks(cluster, backup, 0)
+    assert_is_deleted(cluster, deleted)
+    cluster.simulator.run_for(2 * SECOND)
+    assert harness.get_stored_bytes(cluster, "colleague") == 0 and is_in_store(cluster, deleted)
+    cluster.object_store.is_read_only = False
+    harness.take_over(cluster)
+    wait_until(cluster, lambda: not is_in_store(cluster, deleted))
+    assert harness.list_ids(cluster) == [kept.id]
+
+
+@pytest.mark.parametrize("has_taken_over", [False, True])
+def test_deletion_in_one_restore_applies_to_another_only_after_a_take_over(cluster, has_taken_over):
+    (job,) = archive_new_programs(cluster, ["researcher"])
+    first, second = (harness.back_up_shard(cluster, history_id) for history_id in (98, 99))
+    run_from_disks(cluster, first, 0)
+    if has_taken_over:
+        harness.take_over(cluster)
+    delete_program(cluster, job)
+    run_from_disks(cluster, second, 2)
+    assert harness.list_ids(cluster) == ([] if has_taken_over else [job.id])
+
+
+@pytest.mark.parametrize("kind", COPY_KINDS)
+@pytest.mark.parametrize("has_copy_run", [False, True])
+def test_copy_releases_the_bytes_of_programs_that_the_original_has_erased(cluster, kind, has_copy_run):
+    jobs = archive_new_programs(cluster, ["researcher", "colleague"] * 6)
+    original, copy = copy_disks(cluster), create_copy(cluster, kind)
+    if has_copy_run:
+        run_from_disks(cluster, duration_s=5, **copy)
+        copy["disks"] = copy_disks(cluster)
+        run_from_disks(cluster, original, 0)
+    for job in jobs[1::2] + jobs[:4:2]:
+        delete_program(cluster, job)
+    wait_until(cluster, lambda: harness.get_status(cluster).program_count == 4)
+    cluster.simulator.run_for(SECOND)
+    expected = harness.get_stored_bytes(cluster), 0, harness.get_status(cluster).byte_count
+    run_from_disks(cluster, duration_s=10, **copy)
+    stored_bytes = [harness.get_stored_bytes(cluster, user) for user in ("researcher", "colleague")]
+    assert (*stored_bytes, harness.get_status(cluster).byte_count) == expected
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_objects_of_release_0_7_belong_to_the_cluster_that_was_not_restored(cluster, is_restored):
+    (deleted, kept), disks = convert_to_release_0_7(cluster, ["researcher"] * 2)
+    run_from_disks(cluster, harness.back_up_shard(cluster) if is_restored else disks, 2)
+    delete_program(cluster, deleted)
+    (later,) = close_programs(cluster, ["researcher"])
+    cluster.simulator.run_for(10 * SECOND)
+    assert is_in_store(cluster, kept) and is_in_store(cluster, later)
+    assert is_in_store(cluster, deleted) == harness.get_status(cluster).has_foreign_objects == is_restored
+
+
+def test_copy_made_after_the_upgrade_does_not_claim_the_objects_of_release_0_7(cluster):
+    (job,), disks = convert_to_release_0_7(cluster, ["researcher"])
+    cluster.object_store.failure_probability = 1
+    run_from_disks(cluster, disks, 2)
+    run_from_disks(cluster, copy_disks(cluster), 0, directory_id="copy")
+    cluster.object_store.failure_probability = 0
+    delete_program(cluster, job)
+    cluster.simulator.run_for(2 * SWEEP_DELAY_S * SECOND)
+    assert is_in_store(cluster, job)
+
+
+def test_empty_store_does_not_get_the_identity_of_a_store_of_release_0_7(cluster):
+    (archived,), disks = convert_to_release_0_7(cluster, ["researcher"])
+    cluster.object_store.objects = {}
+    run_from_disks(cluster, disks, 0)
+    close_programs(cluster, ["researcher"])
+    cluster.simulator.run_for(10 * SECOND)
+    assert not cluster.object_store.objects and "identity" in harness.get_status(cluster).error
+    with pytest.raises(ArchiveDamagedError):
+        cluster.get_status(archived)
+
+
+@expect_failure("a restored cluster does not know the bundles that were begun after its backup", "not is_in_store")
+def test_deletion_after_a_restore_erases_the_copy_that_was_archived_after_the_backup(cluster):
+    (job,) = close_programs(cluster, ["researcher"])
+    backup = harness.back_up_shard(cluster)
+    archive_programs(cluster)
+    run_from_disks(cluster, backup, 5)
+    harness.take_over(cluster)
+    delete_program(cluster, job)
+    cluster.simulator.run_for(2 * SWEEP_DELAY_S * SECOND)
+    assert not is_in_store(cluster, job)
