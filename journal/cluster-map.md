@@ -63,6 +63,19 @@ a gateway that runs out of owners knows that its map is old. Two cases were not 
 
 The cost is that former owners stay on the path of IDs that a gateway has not seen. The first attempt of a new key skips them, if it was sent after the seals.
 
+### Who owns an ID
+
+That shortcut [hid programs](bugs/added-shards-hid-programs.md), because it trusted a client's header. The repair had to work under protocol version 9, and on the data that 0.7.0 had left.
+
+| Option, of which only the last was built | Result |
+|---|---|
+| The client drops the header after a refusal | Clients of 0.7.0 and proxies still send it, and hidden programs stay hidden. |
+| A refusal no longer keeps an ID | The next owner would need the refusal. A replica of 0.7.0 that becomes the leader would claim the ID again. |
+| The leader logs its lookup with `RefuseProgram` | It needs a new command. A stored ID needs no refusal, so correcting the response is enough. |
+| **Only a shard's answer passes an ID on, and a gateway looks behind an owner without a program** | Chosen. It costs a round trip for each former owner of a client's key. |
+
+The gateway's lookup is `GetProgram` with a digest that no program has. It tells "stored", "may create" and "moved" apart in one message that 0.7.0 answers too.
+
 ## Testbed updates
 
 | Option for unfinished programs | Result |

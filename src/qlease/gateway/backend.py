@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import time
-from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Sequence
 from types import NoneType, UnionType
 from typing import Any, TypeVar, overload
@@ -11,6 +10,7 @@ from weakref import WeakValueDictionary
 
 import msgspec
 
+from qlease.gateway.owners import OwnerLocator
 from qlease.model.errors import (
     ConflictError,
     NotFoundError,
@@ -45,7 +45,6 @@ T = TypeVar("T")
 
 # The pages, lists and programs that one user can await from one shard.
 MAX_USER_READ_COUNT = 16
-MAX_KNOWN_OWNER_COUNT = 1 << 16
 # A shard can commit a map before this gateway receives it.
 MAP_WAIT_INTERVAL_S = 0.05
 MAP_WAIT_COUNT = 40
@@ -65,17 +64,15 @@ class Backend:
         self._timeout_s = timeout_s
         self._read_clock = read_clock
         self._read_slots: WeakValueDictionary[tuple[str | None, str], asyncio.Semaphore] = WeakValueDictionary()
-        # By program ID, the last shard that has answered with `ProgramMovedError`, or that has no need to.
-        self._passed_owners: OrderedDict[str, int] = OrderedDict()
-        # By shard count, a time at which every former owner had committed its seal.
-        self._sealed_at: dict[int, float] = {}
+        self._owners = OwnerLocator(
+            layout, lambda shard, request: self.call(self.shard_replicas[shard], request, ProgramStatus)
+        )
         self._schedulers = SchedulerChooser()
         self._load_layout(layout)
 
     def apply_map(self, cluster_map: ClusterMap) -> None:
         self._load_layout(cluster_map.layout)
-        if cluster_map.change is None:
-            self._sealed_at.setdefault(self.layout.shard_count, self._read_clock())
+        self._owners.apply_map(cluster_map)
 
     def _load_layout(self, layout: Layout) -> None:
         self.layout = layout
@@ -112,46 +109,27 @@ class Backend:
 
     async def call_shard(self, program_id: str, request: LedgerRequest, response_type: Any) -> Any:
         """Call the shard that stores `program_id`. A long poll's wait does not count toward the timeout."""
-        return await self.call_owner(program_id, lambda replicas: self.call(replicas, request, response_type))
+        user = getattr(request, "user", None)
+        return await self.call_owner(program_id, user, lambda replicas: self.call(replicas, request, response_type))
 
-    async def call_owner(self, program_id: str, call: Callable[[list[str]], Awaitable[T]]) -> T:
-        """Pass each owner of `program_id` to `call`, oldest first, until one has the program or may create it."""
-        wait_count = 0
-        while wait_count < MAP_WAIT_COUNT:
-            passed = self._passed_owners.get(program_id, -1)
-            if (
-                shard := next((owner for owner in self.layout.list_owners(program_id) if owner > passed), None)
-            ) is None:
-                wait_count += 1
-                await asyncio.sleep(MAP_WAIT_INTERVAL_S)
-                continue
+    async def call_owner(self, program_id: str, user: str | None, call: Callable[[list[str]], Awaitable[T]]) -> T:
+        """Pass `call` the replicas of the shard that has a record of `program_id`, or else may create it."""
+        for _ in range(MAP_WAIT_COUNT):
             try:
-                return await call(self.shard_replicas[shard])
+                return await call(await self.locate_program(program_id, user))
             except ProgramMovedError:
-                self._pass_owner(program_id, shard)
+                self._owners.forget_owner(program_id)
+                await asyncio.sleep(MAP_WAIT_INTERVAL_S)
         raise UnavailableError("the gateway has not received the cluster map with the added shards yet")
 
-    def skip_former_owners(self, program_id: str, first_sent_at: float) -> None:
-        """No request for `program_id` is older than `first_sent_at`. A shard that was sealed by then lacks it."""
-        if len(owners := self.layout.list_owners(program_id)) > 1 and first_sent_at > self._sealed_at.get(
-            self.layout.shard_count, first_sent_at
-        ):
-            self._pass_owner(program_id, owners[-2])
+    def skip_former_owners(self, program_id: str) -> None:
+        """See `OwnerLocator.add_unpublished_id`."""
+        self._owners.add_unpublished_id(program_id)
 
     async def locate_program(self, program_id: str, user: str | None) -> list[str]:
         """Return the replicas that store `program_id`, if any does."""
-
-        async def ask_owner(replicas: list[str]) -> list[str]:
-            if self.layout.former_shard_counts:
-                await self.call(replicas, HasTombstone(program_id, user), bool)
-            return replicas
-
-        return await self.call_owner(program_id, ask_owner)
-
-    def _pass_owner(self, program_id: str, shard: int) -> None:
-        self._passed_owners[program_id] = max(shard, self._passed_owners.pop(program_id, shard))
-        if len(self._passed_owners) > MAX_KNOWN_OWNER_COUNT:
-            self._passed_owners.popitem(last=False)
+        shard = await self._owners.find_owner(program_id, user)
+        return self.shard_replicas[shard]
 
     async def call(self, replicas: Sequence[str], request: object, response_type: Any) -> Any:
         """Call a shard. A user's reads wait here beyond `MAX_USER_READ_COUNT`, and not in the shard's memory."""

@@ -23,7 +23,6 @@ from qlease.ledger.leader.refusal_shares import RefusalShares
 from qlease.ledger.leader.sampling_claims import SamplingClaims, SamplingEntry
 from qlease.ledger.state import commands
 from qlease.ledger.state.commands import encode_command
-from qlease.ledger.state.losses import build_awaiting_error
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.state.program import Program
 from qlease.ledger.stored.programs import LOST_TOMBSTONE
@@ -32,6 +31,7 @@ from qlease.model.errors import (
     InvalidInputError,
     LimitExceededError,
     NotFoundError,
+    ProgramMovedError,
     QleaseError,
     UnavailableError,
 )
@@ -323,9 +323,8 @@ class LedgerService(ReplicatedService):
                     lambda: self._holds_for(program_id, lambda program: _has_results(program, start)),
                     lambda: queries.read_results(program_id, user, start),
                 )
-            case api.RefuseProgram(program_id, digest):
-                self._refusal_shares.add_refusal(request, self.environment.read_clock())
-                self._commit_then_answer(request, reply, lambda: queries.find_status(program_id, digest))
+            case api.RefuseProgram():
+                self._refuse_program(request, reply)
             case api.GetRefusal(program_id):
                 reply.send(self._get_refusal(program_id))
             case api.GetMinCredentialVersions():
@@ -416,11 +415,8 @@ class LedgerService(ReplicatedService):
         if isinstance(request, api.ListPrograms | api.ListChanges | api.RevokeCredentials):
             if (request.shard_count or state.layout.shard_count) < state.layout.shard_count:
                 raise UnavailableError("the gateway has not received the cluster map with the added shards yet")
-        elif (program_id := getattr(request, "program_id", None)) and (error := state.find_move_error(program_id)):
-            if state.record.is_awaiting_losses:
-                raise build_awaiting_error()
-            if self.queries.locate_stored_program(program_id) is None:
-                raise error
+        elif program_id := getattr(request, "program_id", None):
+            self.queries.check_ownership(program_id)
 
     def _after_barrier(self, reply: Reply, action: Callable[[], None]) -> None:
         started_ns = self.environment.read_clock()
@@ -506,6 +502,22 @@ class LedgerService(ReplicatedService):
                 if is_unplaced_copy and request.first_placement is not None:
                     self.replica.propose(encode_command(request.first_placement))
             self.read(reply, get_status)
+
+    def _refuse_program(self, request: api.RefuseProgram, reply: Reply) -> None:
+        def find_status(result: object) -> object:
+            # The state machine cannot read the record store, so it also disowns a closed program or a tombstone.
+            if isinstance(result, ProgramMovedError):
+                self.queries.check_ownership(request.program_id)
+            elif isinstance(result, QleaseError):
+                return result
+            return self.queries.find_status(request.program_id, request.digest)
+
+        self._refusal_shares.add_refusal(request, self.environment.read_clock())
+        self.replica.propose(
+            encode_command(request),
+            lambda result: self.answer(reply, partial(find_status, result)),
+            lambda: self.redirect(reply),
+        )
 
     def _abandon_program(self, request: api.AbandonProgram, reply: Reply) -> None:
         if self.queries.locate_stored_program(program_id := request.program_id) is not None:

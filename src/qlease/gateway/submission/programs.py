@@ -153,6 +153,8 @@ class Submitter:
         """Use the canonical digest, unless an earlier release has stored the program of `key` with the other."""
         request = request._replace(layout=self._backend.layout)
         attempt = SubmissionAttempt(request, derive_program_id(request.identity.user.name, key), digests.as_ordered)
+        if request.idempotency_key is None:
+            self._backend.skip_former_owners(attempt.program_id)
         if request.may_be_retry and digests.as_ordered != digests.canonical:
             with contextlib.suppress(ConflictError):
                 if await self.find_program(attempt):
@@ -285,11 +287,8 @@ class Submitter:
         self, attempt: SubmissionAttempt, program: PackedBlob, admission: Admission, is_first: bool = False
     ) -> ProgramStatus:
         """Store an admitted program in its shard. Only the first of a submission needs its `admission` to hold."""
-        if not attempt.request.may_be_retry:
-            self._backend.skip_former_owners(attempt.program_id, attempt.request.arrived_at)
-        return await self._backend.call_owner(
-            attempt.program_id, partial(self._store_program, attempt, program, admission, is_first)
-        )
+        store_program = partial(self._store_program, attempt, program, admission, is_first)
+        return await self._backend.call_owner(attempt.program_id, attempt.request.identity.user.name, store_program)
 
     async def _store_program(
         self, attempt: SubmissionAttempt, program: PackedBlob, admission: Admission, is_first: bool, replicas: list[str]
@@ -312,9 +311,9 @@ class Submitter:
         """Return a key whose shard is reachable and, unless it may be a retry, not congested."""
         for _ in range(1 if request.idempotency_key else MAX_KEY_ATTEMPT_COUNT):
             key = request.idempotency_key or secrets.token_hex(16)
-            shard = self._backend.layout.get_shard(derive_program_id(request.identity.user.name, key))
-            if not await self._health.is_shard_unreachable(shard, include_congested=not request.may_be_retry):
+            if (shard := await self._find_unusable_shard(request, key)) is None:
                 return key
+        assert shard is not None
         outage = await self._health.describe_outage(self._backend.shard_replicas[shard]) if request.may_be_retry else ""
         # A refusal promises that nothing was accepted, which only the shard knows about an earlier request.
         error_type = UnavailableError if request.may_be_retry else OverloadedError
@@ -324,6 +323,16 @@ class Submitter:
             1.0,
             "shard",
         )
+
+    async def _find_unusable_shard(self, request: SubmissionRequest, key: str) -> int | None:
+        """The first attempt with a client's key also needs the former owners of its ID, which another key may avoid."""
+        *former_owners, shard = self._backend.layout.list_owners(derive_program_id(request.identity.user.name, key))
+        if await self._health.is_shard_unreachable(shard, include_congested=not request.may_be_retry):
+            return shard
+        for owner in former_owners if request.idempotency_key and request.is_first else ():
+            if await self._health.is_shard_unreachable(owner):
+                return owner
+        return None
 
     async def _share_acceptance(self, attempt: SubmissionAttempt) -> ProgramStatus:
         """Concurrent requests with one key share one compilation. Each decides by itself what a refusal means."""

@@ -53,6 +53,18 @@ class LedgerQueries:
             store.find_program(program_id) or store.find_tombstone(program_id) or self._archive.find_program(program_id)
         )
 
+    def check_ownership(self, program_id: str) -> None:
+        """Raise `ProgramMovedError` if a later shard owns `program_id`. Only this method may tell a gateway so.
+
+        The shard keeps a sealed ID for any record of it: a program that is in memory, closed or archived, a tombstone,
+        or a refusal. Without one it can never get one, so the error is final and needs no read barrier.
+        """
+        if (error := self._state.find_move_error(program_id)) is not None:
+            if self._state.record.is_awaiting_losses:
+                raise build_awaiting_error()
+            if self.locate_stored_program(program_id) is None:
+                raise error
+
     def find_program(self, program_id: str, user: str | None, digest: bytes | None = None) -> Program | ClosedProgram:
         program = self.locate_program(program_id)
         if isinstance(program, Program | ClosedProgram):
