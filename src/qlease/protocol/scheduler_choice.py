@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Callable
 from typing import Final, TypeVar
 
-from qlease.model.errors import OverloadedError
+from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.program import Demand
 from qlease.protocol.catalog_api import AdmitBatch, AdmitProgram, CheckAdmission, SchedulerRequest
 from qlease.protocol.layout import Layout
@@ -46,18 +46,41 @@ class SchedulerChooser:
         self._retry_budget = min(self._retry_budget + _RETRIES_PER_CALL, _MAX_RETRY_BUDGET)
         position = self._call_count * _GOLDEN_RATIO % 1
         region, demand = _route_request(layout, request, position)
+        can_move = layout.region_count > 1 and (demand is None or demand.pinned_processors is None)
         try:
             return await call(layout.rank_schedulers(region))
         except OverloadedError as error:
-            can_move = layout.region_count > 1 and (demand is None or demand.pinned_processors is None)
             if not can_move or error.resource not in _REGIONAL_RESOURCES or self._retry_budget < 1:
                 raise
+            overload = error
+        except ProgramRefusedError as error:
+            if not can_move or demand is None or demand.deadline_s is None or error.resource is not None:
+                raise
+            return await _call_other_regions(call, layout, region, error)
         self._retry_budget -= 1
         # The neighbors in the interval share shards with the first choice.
         neighbor = (region + (1 if position < 0.5 else -1)) % layout.region_count
-        result = await call(layout.rank_schedulers(neighbor))
+        try:
+            result = await call(layout.rank_schedulers(neighbor))
+        except ProgramRefusedError as error:
+            # That another region can never run the program does not make the first refusal permanent.
+            raise (error if isinstance(error, OverloadedError) else overload) from None
         self._retry_budget += 1
         return result
+
+
+async def _call_other_regions(
+    call: Callable[[list[str]], Awaitable[T]], layout: Layout, region: int, refusal: ProgramRefusedError
+) -> T:
+    """A scheduler judges a deadline by its own region, so its refusal is permanent only if every region's is."""
+    for offset in range(1, layout.region_count):
+        try:
+            return await call(layout.rank_schedulers((region + offset) % layout.region_count))
+        except OverloadedError as error:
+            refusal = error
+        except ProgramRefusedError:
+            continue
+    raise refusal
 
 
 def _route_request(layout: Layout, request: SchedulerRequest, position: float) -> tuple[int, Demand | None]:

@@ -84,8 +84,8 @@ class DecisionQueue:
         self, programs: Sequence[ScheduledProgram], callback: Callable[[ProgramRefusedError | None], None]
     ) -> None:
         """Like `admit_program`, but whatever the number of tasks, because another region holds devices meanwhile."""
-        user, demand = programs[0].user, programs[0].demand
-        self.tasks.add_task(self._admit_program(programs, callback), user, is_slow=is_costly_to_plan(demand))
+        is_slow = any(is_costly_to_plan(program.demand) for program in programs)
+        self.tasks.add_task(self._admit_program(programs, callback), programs[0].user, is_slow=is_slow)
 
     def estimate_program(
         self, user: str, demand: Demand, callback: Callable[[AdmissionEstimate | ProgramRefusedError], None]
@@ -143,9 +143,7 @@ class DecisionQueue:
             reconciler, conditions = self._reconciler, self._admission.conditions
             commit_ns = conditions.commit_latency_ns
             callback(
-                build_estimate(
-                    reconciler.dispatcher.network, demand, plan, reconciler.table.running_load, wait_s, commit_ns
-                )
+                build_estimate(reconciler.dispatcher.network, plan, reconciler.table.running_load, wait_s, commit_ns)
             )
 
     def _dispatch_programs(self) -> Steps[None]:

@@ -1,10 +1,12 @@
-"""Divides a batch with a deadline into *sequences*: programs that run one after another with one reserved plan.
+"""Divides a batch with a deadline into *sequences*: programs that run one after another on reserved data qubits.
 
-The plans fit the data qubits and the running limit together, so the batch's time follows from the resources that it
-will really use. See journal/bugs/batch-deadline-assumed-equal-links.md.
+Each distinct demand has its own plan in a sequence. The sequences fit the data qubits and the running limit together,
+so the batch's time follows from the resources that it will really use.
+See journal/bugs/batch-deadline-assumed-equal-links.md and journal/mixed-batches.md.
 """
 
-from collections.abc import Callable, Sequence
+import contextlib
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -12,29 +14,36 @@ import numpy as np
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Demand
 from qlease.scheduler.admission.estimate import estimate_reserve_s, estimate_run_time_s
-from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import IntArray, Network, compute_mean
-from qlease.scheduler.placement.planner import Plan, Steps, plan_program
+from qlease.scheduler.placement.planner import Plan, Steps, get_placement_key, measure_placement, plan_program
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.capacity import Capacity, check_data_qubits, find_hot_resource
 from qlease.scheduler.reservations.deadline_guard import DeadlineGuard, get_batch_key
 from qlease.scheduler.reservations.program import ScheduledProgram
+from qlease.scheduler.reservations.reservation import DataQubits, Reservation, merge_data_qubits
 from qlease.scheduler.reservations.table import ProgramTable
 
-# A batch gets no further plans once it needs at most this share of the time that its deadline leaves.
+# A batch gets no further sequences once it needs at most this share of the time that its deadline leaves.
 _SUFFICIENT_TIME_SHARE = 0.25
 # The plans of one batch have at most this many edges in all, which bounds the time that planning takes.
 _MAX_PLANNED_EDGE_COUNT = 2048
 
+# The plans with which one sequence can run programs. A demand that does not fit its data qubits is missing.
+SequencePlans = dict[Demand, Plan]
+
 
 class ProgramSequence(NamedTuple):
     programs: list[ScheduledProgram]
-    plan: Plan
+    plans: SequencePlans
+
+    def list_plans(self) -> list[Plan]:
+        """Return the plan of each of `programs`."""
+        return [self.plans[program.demand] for program in self.programs]
 
 
 class BatchPlanner:
-    """`network` has every device in service. Each plan is made for the first program of a batch, the largest."""
+    """`network` has every device in service."""
 
     def __init__(
         self,
@@ -52,102 +61,131 @@ class BatchPlanner:
         self._guard = guard
         self._get_affinity_hop_counts = get_affinity_hop_counts
 
-    def plan_copies(
+    def plan_sequences(
         self,
         network: Network,
         programs: Sequence[ScheduledProgram],
         allowed_qubits: IntArray,
-        held_plans: Sequence[Plan] = (),
+        held_plans: Mapping[ScheduledProgram, SequencePlans] | None = None,
         *,
         is_idle: bool = False,
-    ) -> Steps[list[Plan]]:
-        """Return plans that can run together, beside the present programs unless `is_idle`.
+    ) -> Steps[list[SequencePlans]]:
+        """Return the plans of sequences that can run together, beside the present programs unless `is_idle`.
 
-        The batch has further programs that keep their `held_plans`.
+        The batch has further programs, which begin the sequences with `held_plans`.
         """
-        demand, load, plans = programs[0].demand, Load(network), list[Plan]()
-        free, max_count = network.data_qubits, self._capacity.running_limit
+        demands, held_plans = list(dict.fromkeys(program.demand for program in programs)), held_plans or {}
+        load, free, max_count = Load(network), network.data_qubits, self._capacity.running_limit
         if not is_idle:
-            free, max_count = self._compute_spare_capacity()
+            free, max_count = self._compute_spare_capacity(held_plans)
             for program in self._table.list_running():
                 assert program.plan is not None
                 load.add_footprint(program.plan.footprint, program.remaining_fraction)
-            for footprint in self.list_waiting_footprints():
-                load.add_footprint(footprint, 1.0)
-        free = np.minimum(free, allowed_qubits)
+            for reservation in self.list_waiting_reservations():
+                load.add_footprint(reservation.footprint, 1.0)
+        free, sequences = np.minimum(free, allowed_qubits), list[SequencePlans]()
         competing_load = Load(network) if is_idle else self._table.running_load
-        own_load = Load(network)
-        for program in programs[: min(max_count, _MAX_PLANNED_EDGE_COUNT // max(len(demand.edges), 1))]:
-            affinity = self._get_affinity_hop_counts(program.id)
-            try:
-                plan = yield from plan_program(self._policy, network, demand, load, free, affinity)
-            except ProgramRefusedError:
+        own_load, edge_count = Load(network), sum(max(len(demand.edges), 1) for demand in demands)
+        for program in programs[: min(max_count, max(_MAX_PLANNED_EDGE_COUNT // edge_count, 1))]:
+            if not (plans := (yield from self.plan_demands(network, program.id, demands, load, free))):
                 break
             # A plan that the batch's own load keeps from starting would only reserve a part of the running limit.
+            footprint = max((plan.footprint for plan in plans.values()), key=lambda item: item.link_work_s)
             mean_utilization = compute_mean(own_load.utilization[network.own_links])
-            if find_hot_resource(plan.footprint, own_load.utilization, mean_utilization) is not None:
+            if find_hot_resource(footprint, own_load.utilization, mean_utilization) is not None:
                 break
-            plans.append(plan)
-            own_load.add_footprint(plan.footprint, 1.0)
-            load.add_footprint(plan.footprint, 1.0)
-            free[plan.footprint.processors] -= plan.footprint.qubit_counts
-            if len(plans).bit_count() == 1 and self._is_sufficient(programs, held_plans, plans, competing_load):
+            sequences.append(plans)
+            own_load.add_footprint(footprint, 1.0)
+            load.add_footprint(footprint, 1.0)
+            _subtract_qubits(free, _merge_qubits(plans))
+            if len(sequences).bit_count() == 1 and self._is_sufficient(
+                [*held_plans, *programs], [*held_plans.values(), *sequences], len(held_plans), competing_load
+            ):
                 break
             yield
+        return sequences
+
+    def plan_demands(
+        self,
+        network: Network,
+        program_id: str,
+        demands: Sequence[Demand],
+        load: Load,
+        free_data_qubits: IntArray,
+        first_plan: Plan | None = None,
+    ) -> Steps[SequencePlans]:
+        """Return `first_plan`, and plans for those of `demands` that each fit `free_data_qubits`.
+
+        A demand takes the placement of one with the same parts and edges, unless it has more remote operations.
+        """
+        plans = {} if first_plan is None else {first_plan.footprint.demand: first_plan}
+        largest_plans = {get_placement_key(network, demand): plan for demand, plan in plans.items()}
+        affinity = self._get_affinity_hop_counts(program_id)
+        for demand in (*demands[:1], *sorted(demands[1:], key=lambda item: -item.remote_operation_count)):
+            if demand in plans:
+                continue
+            if plans:
+                yield
+            largest = largest_plans.get(key := get_placement_key(network, demand))
+            if largest and largest.footprint.demand.remote_operation_count >= demand.remote_operation_count:
+                plans[demand] = yield from measure_placement(network, demand, largest.placement)
+                continue
+            with contextlib.suppress(ProgramRefusedError):
+                plan = yield from plan_program(self._policy, network, demand, load, free_data_qubits, affinity)
+                plans[demand] = largest_plans[key] = plan
         return plans
 
-    def select_fitting_plans(self, plans: Sequence[Plan], kept_count: int) -> list[Plan]:
-        """Return the first `kept_count` of `plans`, and the others that still fit after the steps of planning."""
-        (free, max_count), selected = self._compute_spare_capacity(), list[Plan]()
-        for index, plan in enumerate(plans):
-            if index < kept_count or (len(selected) < max_count and not check_data_qubits(plan.footprint, free)):
-                selected.append(plan)
-                free[plan.footprint.processors] -= plan.footprint.qubit_counts
-        return selected
+    def select_fitting_plans(
+        self, held_plans: Mapping[ScheduledProgram, SequencePlans], sequences: Iterable[SequencePlans]
+    ) -> list[SequencePlans]:
+        """Return `held_plans`, and those of `sequences` that still fit beside them after the steps of planning."""
+        (free, max_count), selected = self._compute_spare_capacity(held_plans), list[SequencePlans]()
+        for plans in sequences:
+            if len(selected) < max_count and not check_data_qubits(qubits := _merge_qubits(plans), free):
+                selected.append(plans)
+                _subtract_qubits(free, qubits)
+        return [*held_plans.values(), *selected]
 
     def build_sequences(
-        self, programs: Sequence[ScheduledProgram], plans: Sequence[Plan], load: Load, held_count: int = 1
+        self, programs: Sequence[ScheduledProgram], sequences: Sequence[SequencePlans], load: Load, held_count: int = 1
     ) -> list[ProgramSequence]:
-        """Divide `programs` among `plans`. The first `held_count` of both belong together, and begin the sequences."""
-        fractions = [program.remaining_fraction for program in programs[:held_count]]
-        counts, _ = self._distribute_programs(programs[0].demand, plans, len(programs), fractions, load)
-        used = [(plan, count) for plan, count in zip(plans, counts, strict=True) if count]
-        successors = iter(programs[len(used) :])
-        return [
-            ProgramSequence([first, *(next(successors) for _ in range(count - 1))], plan)
-            for first, (plan, count) in zip(programs, used, strict=False)
-        ]
+        """Divide the `programs` that have a plan. The first `held_count` of both arguments belong together."""
+        members, _ = self._distribute_programs(programs, sequences, held_count, load)
+        return [ProgramSequence(*row) for row in zip(members, sequences, strict=True) if row[0]]
 
     def restore_sequences(
         self, program: ScheduledProgram, allowed_qubits: IntArray, get_network: Callable[[], Network]
     ) -> Steps[None]:
-        """Divide the batch of `program` again. Sequences are not replicated, and end with a device of their plan."""
+        """Divide the batch of `program` again. Sequences are not replicated, and end with a device of their plans."""
         network, (holders, others) = get_network(), self._split_batch(program)
         if not others or len(holders) + len(others) == 1:
             return
-        plans = yield from self.plan_copies(network, others, allowed_qubits, list(holders.values()))
+        demands = list(dict.fromkeys(other.demand for other in others))
+        held_plans: dict[ScheduledProgram, SequencePlans] = {}
+        for holder, plan in holders.items():
+            free = self._subtract_unreserved_plans(self._guard.compute_unreserved_qubits(holder), held_plans)
+            load = self._table.running_load
+            held_plans[holder] = yield from self.plan_demands(network, holder.id, demands, load, free, plan)
+        sequences = yield from self.plan_sequences(network, others, allowed_qubits, held_plans)
         holders, others = self._split_batch(program)
-        plans = [*holders.values(), *self.select_fitting_plans(plans, 0)]
-        if plans and others and network is get_network():
-            for sequence in self.build_sequences([*holders, *others], plans, self._table.running_load, len(holders)):
-                self._table.set_sequence(*sequence)
+        held_plans = {holder: held_plans.get(holder, {}) | {holder.demand: plan} for holder, plan in holders.items()}
+        sequences = self.select_fitting_plans(held_plans, sequences)
+        if sequences and others and network is get_network():
+            load = self._table.running_load
+            for sequence in self.build_sequences([*holders, *others], sequences, load, len(holders)):
+                self._table.set_sequence(sequence.programs, sequence.list_plans())
 
-    def list_waiting_footprints(self) -> list[Footprint]:
-        """Return the reserved footprints of the programs with deadlines that do not run."""
-        return [item.footprint for item in self._guard.get_schedule().reservations if not item.program.is_running]
+    def list_waiting_reservations(self) -> list[Reservation]:
+        """Return the reservations whose first programs do not run."""
+        return [item for item in self._guard.get_schedule().reservations if not item.program.is_running]
 
     def _split_batch(self, program: ScheduledProgram) -> tuple[dict[ScheduledProgram, Plan], list[ScheduledProgram]]:
         """Return the reserved plans in the batch of `program`, and its programs without one.
 
         Both are empty while a suspended program has no plan, or one that an earlier leader started no known progress.
         """
-        key, graph = get_batch_key(program), _get_part_graph(program.demand)
-        # Separate submissions of one instant can have equal keys, but a plan fits only one part graph.
-        members = [
-            member
-            for member in self._table.list_with_deadline()
-            if get_batch_key(member) == key and _get_part_graph(member.demand) == graph
-        ]
+        key = get_batch_key(program)
+        members = [member for member in self._table.list_with_deadline() if get_batch_key(member) == key]
         for member in members:
             is_unreported = member.is_running and not member.started_at_s and member.acknowledged_count is None
             if is_unreported or (member.has_started and member.plan is None):
@@ -155,45 +193,85 @@ class BatchPlanner:
         holders = {member: member.plan for member in members if member.plan and self._guard.is_reserved(member)}
         return holders, [member for member in members if member not in holders and not member.has_started]
 
-    def _compute_spare_capacity(self) -> tuple[IntArray, int]:
+    def _compute_spare_capacity(self, held_plans: Mapping[ScheduledProgram, SequencePlans]) -> tuple[IntArray, int]:
         """Return the data qubits, and the number of programs, that the running and the reserved programs leave."""
-        free, waiting = self._network.data_qubits - self._table.running_load.data_qubits, self.list_waiting_footprints()
-        for footprint in waiting:
-            free[footprint.processors] -= footprint.qubit_counts
-        return free.clip(min=0), max(self._capacity.running_limit - self._table.running_count - len(waiting), 0)
+        schedule, free = self._guard.get_schedule(), self._network.data_qubits - self._table.running_load.data_qubits
+        free -= self._guard.sum_data_qubits(schedule.reservations)
+        for reservation in schedule.reservations:
+            if reservation.program.is_running:
+                free[reservation.footprint.processors] += reservation.footprint.qubit_counts
+        count = self._table.running_count + len(self.list_waiting_reservations())
+        count += len(held_plans.keys() - schedule.indexes.keys())
+        return self._subtract_unreserved_plans(free, held_plans), max(self._capacity.running_limit - count, 0)
+
+    def _subtract_unreserved_plans(
+        self, free: IntArray, held_plans: Mapping[ScheduledProgram, SequencePlans]
+    ) -> IntArray:
+        """Return `free` without the data qubits that `held_plans` need beyond the reservations of their programs."""
+        schedule = self._guard.get_schedule()
+        for program, plans in held_plans.items():
+            own = [schedule.reservations[schedule.indexes[program]]] if program in schedule.indexes else []
+            processors, qubit_counts = _merge_qubits(plans)
+            free[processors] -= (qubit_counts - self._guard.sum_data_qubits(own)[processors]).clip(min=0)
+        return free.clip(min=0)
 
     def _is_sufficient(
-        self, programs: Sequence[ScheduledProgram], held_plans: Sequence[Plan], plans: Sequence[Plan], load: Load
+        self, programs: Sequence[ScheduledProgram], sequences: Sequence[SequencePlans], held_count: int, load: Load
     ) -> bool:
-        demand, count = programs[0].demand, len(held_plans) + len(programs)
-        _, duration_s = self._distribute_programs(demand, [*held_plans, *plans], count, [1.0] * len(held_plans), load)
-        reserve_s = estimate_reserve_s(self._network, demand, plans[0].footprint, duration_s)
-        reserve_s += self._guard.sampling.compute_batch_wait_s(demand, count)
-        return duration_s <= _SUFFICIENT_TIME_SHARE * (programs[0].due_at_s - self._guard.now_s - reserve_s)
+        members, duration_s = self._distribute_programs(programs, sequences, held_count, load)
+        reserve_s = max(
+            estimate_reserve_s(self._network, plan.footprint, duration_s)
+            + self._guard.sampling.compute_batch_wait_s(programs, demand)
+            for demand, plan in sequences[held_count].items()
+        )
+        max_duration_s = _SUFFICIENT_TIME_SHARE * (programs[-1].due_at_s - self._guard.now_s - reserve_s)
+        return sum(map(len, members)) == len(programs) and duration_s <= max_duration_s
 
     def _distribute_programs(
-        self, demand: Demand, plans: Sequence[Plan], program_count: int, held_fractions: list[float], load: Load
-    ) -> tuple[list[int], float]:
-        """Give each program the plan with which it ends first. Return the counts by plan, and the latest end.
+        self, programs: Sequence[ScheduledProgram], sequences: Sequence[SequencePlans], held_count: int, load: Load
+    ) -> tuple[list[list[ScheduledProgram]], float]:
+        """Give each program, the longest first, the sequence in which it ends first. Also return the latest end.
 
-        The first plans already have one program each, of which `held_fractions` remain.
+        The first `held_count` programs begin the sequences with the same indices.
         """
-        footprints = [plan.footprint for plan in plans]
-        run_times_s = np.array([estimate_run_time_s(self._network, demand, item, load) for item in footprints])
-        resources = np.unique(np.concatenate([footprint.resources for footprint in footprints]))
-        work_s = np.zeros((len(plans), len(resources)))
-        for row, item in zip(work_s, footprints, strict=True):
-            row[resources.searchsorted(item.resources)] = item.work_s * item.delay_factors
-        counts, is_used = (np.arange(len(plans)) < len(held_fractions)).astype(np.intp), work_s > 0
-        done_fractions = counts - np.pad(held_fractions, (0, len(plans) - len(held_fractions)))
-        while True:
-            remaining_counts = counts - done_fractions
-            own_s = remaining_counts[:, None] * work_s
-            ends_s = remaining_counts * run_times_s + ((own_s.sum(axis=0) - own_s) * is_used).max(axis=1, initial=0)
-            if counts.sum() >= program_count:
-                return counts.tolist(), float(ends_s[counts > 0].max())
-            counts[(ends_s + run_times_s).argmin()] += 1
+        demands = {demand: index for index, demand in enumerate(dict.fromkeys(item.demand for item in programs))}
+        resources = np.unique(
+            np.concatenate([plan.footprint.resources for plans in sequences for plan in plans.values()])
+        )
+        # By demand and sequence.
+        run_times_s = np.full((len(demands), len(sequences)), np.inf)
+        work_s = np.zeros((len(demands), len(sequences), len(resources)))
+        for index, plans in enumerate(sequences):
+            for demand in plans.keys() & demands.keys():
+                row, footprint = demands[demand], plans[demand].footprint
+                run_times_s[row, index] = estimate_run_time_s(self._network, footprint, load)
+                work_s[row, index, resources.searchsorted(footprint.resources)] = (
+                    footprint.work_s * footprint.delay_factors
+                )
+        members: list[list[ScheduledProgram]] = [[] for _ in sequences]
+        times_s, own_s = np.zeros(len(sequences)), np.zeros(work_s.shape[1:])
+
+        def add_program(program: ScheduledProgram, index: int) -> None:
+            members[index].append(program)
+            times_s[index] += program.remaining_fraction * run_times_s[demands[program.demand], index]
+            own_s[index] += program.remaining_fraction * work_s[demands[program.demand], index]
+
+        def compute_ends_s(is_used: np.ndarray) -> np.ndarray:
+            ends_s: np.ndarray = times_s + ((own_s.sum(axis=0) - own_s) * is_used).max(axis=1, initial=0)
+            return ends_s
+
+        for index, program in enumerate(programs[:held_count]):
+            add_program(program, index)
+        least_times_s = run_times_s.min(axis=1)
+        for program in sorted(programs[held_count:], key=lambda item: -least_times_s[demands[item.demand]]):
+            if least_times_s[row := demands[program.demand]] < np.inf:
+                add_program(program, int((compute_ends_s(own_s + work_s[row] > 0) + run_times_s[row]).argmin()))
+        return members, float(compute_ends_s(own_s > 0).max())
 
 
-def _get_part_graph(demand: Demand) -> tuple[object, ...]:
-    return demand.qubit_counts, demand.pinned_processors, [edge[:2] for edge in demand.edges]
+def _merge_qubits(plans: SequencePlans) -> DataQubits:
+    return merge_data_qubits([plan.footprint for plan in plans.values()])
+
+
+def _subtract_qubits(free_data_qubits: IntArray, qubits: DataQubits) -> None:
+    free_data_qubits[qubits.processors] -= qubits.qubit_counts

@@ -2,13 +2,13 @@
 
 import copy
 import heapq
+from collections import Counter
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import cache, partial
 
 import numpy as np
 
 from qlease.model.errors import ProgramRefusedError
-from qlease.model.program import Demand
 from qlease.model.time_units import SECOND
 from qlease.protocol.pacing import (
     DEADLINE_SAFETY_FACTOR,
@@ -17,7 +17,7 @@ from qlease.protocol.pacing import (
     compute_deadline_window,
 )
 from qlease.scheduler.admission.batch_planner import ProgramSequence
-from qlease.scheduler.admission.conditions import Conditions, build_refusal
+from qlease.scheduler.admission.conditions import MIN_RETRY_AFTER_S, Conditions, build_refusal
 from qlease.scheduler.admission.estimate import (
     add_network_time_s,
     estimate_host_time_s,
@@ -31,11 +31,13 @@ from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import Network
 from qlease.scheduler.placement.confinement import describe_qubit_shortage
+from qlease.scheduler.reservations.capacity import check_data_qubits
 from qlease.scheduler.reservations.deadline_guard import DeadlineGuard
-from qlease.scheduler.reservations.deadline_schedule import TOLERANCE_S, DeadlineSchedule, Reservation
+from qlease.scheduler.reservations.deadline_schedule import TOLERANCE_S, DeadlineSchedule
 from qlease.scheduler.reservations.dispatch import Dispatcher
 from qlease.scheduler.reservations.preemption import get_time_slice_s
 from qlease.scheduler.reservations.program import Blocker, ScheduledProgram
+from qlease.scheduler.reservations.reservation import Reservation
 
 # With this many parallel operations on a link, a program keeps a backlog of requests there.
 _MIN_BACKLOG = 6
@@ -46,10 +48,7 @@ LONG_RESERVATION_FACTOR = 10
 
 
 class DeadlineChecker:
-    """`network` has every device in service. A `count` above 1 is a batch of that many like programs.
-
-    `sequences` hold all programs of one submission, the largest first.
-    """
+    """`network` has every device in service. `sequences` hold all programs of one submission."""
 
     def __init__(self, dispatcher: Dispatcher, network: Network, conditions: Conditions, shard_count: int) -> None:
         self._shares = dispatcher.shares
@@ -62,43 +61,46 @@ class DeadlineChecker:
         self._conditions = conditions
         self._max_user_window = network.model.settings.lease_window * USER_WINDOW_FACTOR * shard_count
 
-    def check_idle_testbed(self, sequences: Sequence[ProgramSequence], deadline_s: float) -> None:
-        """These refusals are permanent, so they omit the measured round trips, which can change."""
-        network, program, footprint = self._network, sequences[0].programs[0], sequences[0].plan.footprint
-        demand, count = program.demand, sum(len(sequence.programs) for sequence in sequences)
-        estimate_time_s = partial(estimate_run_time_s, network, demand, load=Load(network))
-        needed_s = self._estimate_needed_s([self._guard.build_reservation(program, footprint)], estimate_time_s)
+    def check_idle_program(self, program: ScheduledProgram, footprint: Footprint, deadline_s: float) -> None:
+        """The refusals on an idle testbed are permanent, so they omit the measured round trips, which can change."""
+        network = self._network
+        estimate_time_s = partial(estimate_run_time_s, network, load=Load(network))
+        needed_s = self._estimate_needed_s([self._guard.build_reservation(program, {footprint: 1})], estimate_time_s)
         if needed_s > deadline_s:
             raise ProgramRefusedError(
                 f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the program needs {needed_s:.3g} s "
                 f"with a safety margin (dependency chain {footprint.chain_s:.3g} s, busiest link "
                 f"{(footprint.work_s * footprint.delay_factors).max(initial=0):.3g} s, "
-                f"lease window {estimate_lease_time_s(network, demand, footprint):.3g} s, "
-                f"workers {estimate_host_time_s(network, demand, [footprint]):.3g} s, "
-                f"sampling {demand.sampling_cost_s:.3g} s, failover {network.model.failover_ns / SECOND:.3g} s, "
+                f"lease window {estimate_lease_time_s(network, footprint):.3g} s, "
+                f"workers {estimate_host_time_s(network, footprint):.3g} s, "
+                f"sampling {program.demand.sampling_cost_s:.3g} s, "
+                f"failover {network.model.failover_ns / SECOND:.3g} s, "
                 f"delays under load {estimate_load_delay_s(network, footprint):.3g} s)"
-                f"{self._describe_sampling_remedy(demand, 1, needed_s - deadline_s)}"
+                f"{self._describe_sampling_remedy([program], needed_s - deadline_s)}"
             )
-        if count == 1:
-            return
-        wait_s = self._guard.sampling.compute_batch_wait_s(demand, count)
+
+    def check_idle_batch(self, sequences: Sequence[ProgramSequence], deadline_s: float) -> None:
+        network, sampling, programs = self._network, self._guard.sampling, _list_programs(sequences)
+        estimate_time_s = cache(partial(estimate_run_time_s, network, load=Load(network)))
         reservations = [
-            item._replace(alone_s=item.wave_count * estimate_time_s(item.footprint))
-            for item in self._build_reservations(sequences)
+            item._replace(alone_s=_sum_times_s(item, estimate_time_s)) for item in self._build_reservations(sequences)
         ]
-        needed_s = wait_s + self._estimate_needed_s(reservations, estimate_time_s)
+        demands, count = dict.fromkeys(program.demand for program in programs), len(programs)
+        waits_s = {demand: sampling.compute_batch_wait_s(programs, demand) for demand in demands}
+        needed_s = max(waits_s.values()) + self._estimate_needed_s(reservations, estimate_time_s)
         if needed_s > deadline_s:
             raise ProgramRefusedError(
                 f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the {count} programs of the batch "
                 f"need {needed_s:.3g} s with a safety margin"
-                f"{self._describe_sampling_remedy(demand, count, needed_s - deadline_s)}"
+                f"{self._describe_sampling_remedy(programs, needed_s - deadline_s)}"
             )
-        if wait_s > (max_wait_s := self._guard.sampling.compute_max_wait_s(demand)):
-            raise ProgramRefusedError(
-                f"deadline_s = {deadline_s:g} cannot be met: the {count} programs of the batch would wait up to "
-                f"{wait_s:.3g} s for a sampler (limit {max_wait_s:.3g} s); a later deadline_s allows more"
-            )
-        if (window := count * self._compute_reserved_window(demand)) > self._max_user_window:
+        for demand, wait_s in waits_s.items():
+            if wait_s > (max_wait_s := sampling.compute_max_wait_s(demand)):
+                raise ProgramRefusedError(
+                    f"deadline_s = {deadline_s:g} cannot be met: the {count} programs of the batch would wait up to "
+                    f"{wait_s:.3g} s for a sampler (limit {max_wait_s:.3g} s); a later deadline_s allows more"
+                )
+        if (window := self._sum_reserved_windows(programs)) > self._max_user_window:
             raise ProgramRefusedError(
                 f"deadline_s = {deadline_s:g} cannot be met: the {count} programs of the batch would need leases for "
                 f"{window:,} operations at a time (limit {self._max_user_window:,}); a later deadline_s needs fewer"
@@ -107,42 +109,23 @@ class DeadlineChecker:
     def check_present_load(
         self, sequences: Sequence[ProgramSequence], deadline_s: float, blocker: Blocker | None
     ) -> None:
-        programs = [program for sequence in sequences for program in sequence.programs]
-        program, demand, count = programs[0], programs[0].demand, len(programs)
-        reservations = self._build_reservations(sequences)
-        needed_s = self._estimate_needed_s(reservations, lambda item: self._estimate_run_time_s(demand, item))
+        programs, reservations = _list_programs(sequences), self._build_reservations(sequences)
+        self._check_user_share(reservations)
+        self._check_successor_qubits(reservations[0])
+        needed_s = self._estimate_needed_s(reservations, cache(self._estimate_run_time_s))
         if needed_s > deadline_s:
             detail = f"under the present load the program needs {needed_s:.3g} s, but deadline_s = {deadline_s:g}"
-            network_s = max(
-                item.wave_count * estimate_network_time_s(self._network, demand, item.footprint)
-                for item in reservations
-            )
+            estimate_time_s = partial(estimate_network_time_s, self._network)
+            network_s = max(_sum_times_s(item, estimate_time_s) for item in reservations)
             if network_s > _MIN_REPORTED_NETWORK_SHARE * needed_s:
                 detail += f"; the measured round trips between its workers and relays take {network_s:.3g} s"
             raise build_refusal("link", detail, needed_s - deadline_s)
-        if demand.sampling_cost_s > 0:
-            needed_s += self._check_sampling(program, count, deadline_s - needed_s)
-        self._check_lease_windows(program, count)
+        if sampled := [program for program in programs if program.demand.sampling_cost_s > 0]:
+            needed_s += self._check_sampling(sampled, deadline_s - needed_s)
+        self._check_lease_windows(programs)
         if blocker is not None:
-            self._check_wait(program, blocker, deadline_s - needed_s)
+            self._check_wait(programs[0], blocker, deadline_s - needed_s)
         self._check_schedule(reservations, programs)
-
-    def check_user_share(self, program: ScheduledProgram, footprint: Footprint, count: int) -> None:
-        """Deadlines override fair sharing, so a user's long ones get at most the share beside one other user."""
-        weight = self._table.get_user(program.user).weight
-        limit, share = weight / (weight + 1), self._compute_reserved_share(program, footprint, count)
-        if not share:
-            return
-        suffix = f"(limit {limit:.1%} at weight {weight:g}); a later deadline_s reserves less"
-        if share > limit:
-            raise ProgramRefusedError(
-                f"until its deadline the submission would reserve {share:.1%} of the testbed {suffix}"
-            )
-        own = [item for item in self._guard.get_schedule().reservations if item.program.user == program.user]
-        share += sum(self._compute_reserved_share(item.program, item.footprint, item.wave_count) for item in own)
-        if share > limit:
-            detail = f"the long deadlines of user {program.user} would reserve {share:.1%} of the testbed {suffix}"
-            raise build_refusal("quota", detail, min(item.program.remaining_s for item in own))
 
     def check_reserved_resources(self, program: ScheduledProgram) -> None:
         """Refuse a program that would wait beyond `max_backlog_s` for deadlines that cannot be suspended for it."""
@@ -164,27 +147,59 @@ class DeadlineChecker:
         if len(fixed) >= self._capacity.max_running_count:
             raise build_refusal("queue", f"{len(fixed)} {detail}", wait_s)
 
-    def _compute_reserved_share(self, program: ScheduledProgram, footprint: Footprint, count: float) -> float:
-        """Return the mean share of its dominant resource that a long submission needs until its deadline, or 0."""
-        time_s = count * DEADLINE_SAFETY_FACTOR * footprint.duration_s
-        if time_s <= LONG_RESERVATION_FACTOR * self._max_backlog_s or program.demand.deadline_s is None:
-            return 0.0
-        return self._shares.compute_share(program) * time_s / program.demand.deadline_s
+    def _check_user_share(self, reservations: list[Reservation]) -> None:
+        """Deadlines override fair sharing, so a user's long ones get at most the share beside one other user."""
+        user = reservations[0].program.user
+        weight = self._table.get_user(user).weight
+        limit, share = weight / (weight + 1), self._compute_reserved_share(reservations)
+        if not share:
+            return
+        suffix = f"(limit {limit:.1%} at weight {weight:g}); a later deadline_s reserves less"
+        if share > limit:
+            raise ProgramRefusedError(
+                f"until its deadline the submission would reserve {share:.1%} of the testbed {suffix}"
+            )
+        own = [item for item in self._guard.get_schedule().reservations if item.program.user == user]
+        share += sum(self._compute_reserved_share([item]) for item in own)
+        if share > limit:
+            detail = f"the long deadlines of user {user} would reserve {share:.1%} of the testbed {suffix}"
+            raise build_refusal("quota", detail, min(item.program.remaining_s for item in own))
 
-    def _check_sampling(self, program: ScheduledProgram, count: int, slack_s: float) -> float:
-        """Return the program's wait for a sampler. It must fit `slack_s`, and its sampling make no deadline late."""
-        guard, demand, added = self._guard, program.demand, [program] * count
-        wait_s = guard.sampling.compute_waits_s(added).get(program.id, 0.0)
-        max_wait_s = min(slack_s, guard.sampling.compute_max_wait_s(demand))
-        # A deadline is no way to pass the user's own backlog.
-        fair_wait_s = self._conditions.estimate_sampling_wait_s(self._table, program.user, demand.sampling_cost_s)
-        for time_s, limit_s in ((wait_s, max_wait_s), (fair_wait_s, slack_s)):
-            if time_s > limit_s + TOLERANCE_S:
-                detail = (
-                    f"the program could wait {time_s:.3g} s for a sampler, but deadline_s = {demand.deadline_s:g} "
-                    f"allows {limit_s:.3g} s"
-                )
-                raise build_refusal("sampler backlog", detail, time_s - limit_s)
+    def _compute_reserved_share(self, reservations: list[Reservation]) -> float:
+        """Return the mean share of its dominant resource that a long submission needs until its deadline, or 0."""
+        times_s = [
+            (footprint, count * DEADLINE_SAFETY_FACTOR * footprint.duration_s)
+            for item in reservations
+            for footprint, count in item.program_counts.items()
+        ]
+        deadline_s = reservations[0].program.demand.deadline_s
+        if sum(time_s for _, time_s in times_s) <= LONG_RESERVATION_FACTOR * self._max_backlog_s or deadline_s is None:
+            return 0.0
+        return sum(self._shares.compute_footprint_share(item) * time_s for item, time_s in times_s) / deadline_s
+
+    def _check_successor_qubits(self, reservation: Reservation) -> None:
+        """The first sequence of a batch may wait, so nothing else has compared its later plans with other deadlines."""
+        if len(reservation.program_counts) > 1:
+            unreserved = self._guard.compute_unreserved_qubits(reservation.program)
+            if blocker := check_data_qubits(reservation.data_qubits, unreserved):
+                detail = f"beside the programs with deadlines, {blocker.message}"
+                raise build_refusal(blocker.resource, detail, MIN_RETRY_AFTER_S)
+
+    def _check_sampling(self, added: list[ScheduledProgram], slack_s: float) -> float:
+        """Return the longest wait for a sampler. It must fit `slack_s`, and the sampling make no deadline late."""
+        guard, waits_s = self._guard, self._guard.sampling.compute_waits_s(added)
+        for program in added:
+            demand, wait_s = program.demand, waits_s.get(program.id, 0.0)
+            max_wait_s = min(slack_s, guard.sampling.compute_max_wait_s(demand))
+            # A deadline is no way to pass the user's own backlog.
+            fair_wait_s = self._conditions.estimate_sampling_wait_s(self._table, program.user, demand.sampling_cost_s)
+            for time_s, limit_s in ((wait_s, max_wait_s), (fair_wait_s, slack_s)):
+                if time_s > limit_s + TOLERANCE_S:
+                    detail = (
+                        f"the program could wait {time_s:.3g} s for a sampler, but deadline_s = {demand.deadline_s:g} "
+                        f"allows {limit_s:.3g} s"
+                    )
+                    raise build_refusal("sampler backlog", detail, time_s - limit_s)
         schedule = guard.get_schedule()
         slacks_s = {
             other.id: schedule.latest_starts_s[index] - guard.now_s for other, index in schedule.indexes.items()
@@ -192,8 +207,8 @@ class DeadlineChecker:
         if late := guard.sampling.find_late_job(added, slacks_s):
             left_s = late.due_at_s - guard.now_s
             detail = f"a program that needs a sampler has {left_s:.3g} s to its deadline, which would not suffice"
-            raise build_refusal("sampler backlog", detail, late.due_at_s - program.due_at_s)
-        return wait_s
+            raise build_refusal("sampler backlog", detail, late.due_at_s - added[0].due_at_s)
+        return max(waits_s.get(program.id, 0.0) for program in added)
 
     def _check_schedule(self, reservations: list[Reservation], programs: list[ScheduledProgram]) -> None:
         """Every deadline must be attainable even if the programs that do not yield to it go first."""
@@ -213,32 +228,35 @@ class DeadlineChecker:
             self._reservations.check_deadline(schedule, index)
 
     def _build_reservations(self, sequences: Sequence[ProgramSequence]) -> list[Reservation]:
-        return [self._guard.build_reservation(items[0], plan.footprint, len(items)) for items, plan in sequences]
+        return [
+            self._guard.build_reservation(item.programs[0], Counter(plan.footprint for plan in item.list_plans()))
+            for item in sequences
+        ]
 
     def _estimate_needed_s(
         self, reservations: list[Reservation], estimate_time_s: Callable[[Footprint], float]
     ) -> float:
         """Return the time of the longest of one submission's `reservations` beside the others, with its margins."""
-        network, demand = self._network, reservations[0].program.demand
-        footprints = [item.footprint for item in reservations for _ in range(round(item.wave_count))]
-        cpu_s, needed_s = estimate_host_time_s(network, demand, footprints), 0.0
+        network, needed_s = self._network, 0.0
+        cpu_s = sum(_sum_times_s(item, partial(estimate_host_time_s, network)) for item in reservations)
         for item, shared_s in zip(reservations, DeadlineSchedule(network, reservations).needed_s.tolist(), strict=True):
-            time_s = max(item.wave_count * estimate_time_s(item.footprint) + shared_s - item.alone_s, cpu_s)
-            reserve_s = estimate_reserve_s(network, demand, item.footprint, time_s)
+            time_s = max(_sum_times_s(item, estimate_time_s) + shared_s - item.alone_s, cpu_s)
+            reserve_s = max(estimate_reserve_s(network, footprint, time_s) for footprint in item.program_counts)
             needed_s = max(needed_s, DEADLINE_SAFETY_FACTOR * time_s + reserve_s)
         return needed_s
 
-    def _compute_reserved_window(self, demand: Demand) -> int:
-        """Return the lease window that the deadline needs, or 0 if every program gets that much."""
+    def _sum_reserved_windows(self, programs: list[ScheduledProgram]) -> int:
+        """Return the lease windows that the deadlines need, without those that every program gets."""
         settings = self._network.model.settings
-        window = compute_deadline_window(settings, self._network.testbed, demand)
-        return window if window > settings.lease_window // MIN_WINDOW_DIVISOR else 0
+        windows = (compute_deadline_window(settings, self._network.testbed, program.demand) for program in programs)
+        return sum(window for window in windows if window > settings.lease_window // MIN_WINDOW_DIVISOR)
 
-    def _check_lease_windows(self, program: ScheduledProgram, count: int) -> None:
+    def _check_lease_windows(self, programs: list[ScheduledProgram]) -> None:
         """A shard never narrows the window that a deadline needs, so admission bounds their sum for each user."""
         settings, testbed, table = self._network.model.settings, self._network.testbed, self._table
-        if not (window := count * self._compute_reserved_window(program.demand)):
+        if not (window := self._sum_reserved_windows(programs)):
             return
+        program = programs[0]
         others = [other for other in table.programs.values() if other.user == program.user]
         window += sum(compute_deadline_window(settings, testbed, other.demand) for other in others)
         if window > self._max_user_window:
@@ -260,9 +278,9 @@ class DeadlineChecker:
             detail = f"{blocker.message}, and the program would not start in time for its deadline"
             raise build_refusal(blocker.resource, detail, wait_s)
 
-    def _describe_sampling_remedy(self, demand: Demand, program_count: int, excess_s: float) -> str:
+    def _describe_sampling_remedy(self, programs: list[ScheduledProgram], excess_s: float) -> str:
         """Return the suffix of a refusal, which is empty unless the time reserved for sampling covers `excess_s`."""
-        reserved_s = self._guard.sampling.compute_batch_wait_s(demand, program_count + 1)
+        reserved_s = self._guard.sampling.compute_batch_wait_s(programs)
         if reserved_s < excess_s:
             return ""
         remedy = f"; {reserved_s:.3g} s of that is reserved for sampling, so raise deadline_s or request fewer shots"
@@ -286,13 +304,21 @@ class DeadlineChecker:
         load.utilization = np.minimum(load.utilization, max_utilization)
         return load
 
-    def _estimate_run_time_s(self, demand: Demand, footprint: Footprint) -> float:
-        duration_s = estimate_run_time_s(self._network, demand, footprint, self._compute_competing_load(footprint))
-        duration_s = add_network_time_s(self._network, demand, footprint, duration_s)
+    def _estimate_run_time_s(self, footprint: Footprint) -> float:
+        duration_s = estimate_run_time_s(self._network, footprint, self._compute_competing_load(footprint))
+        duration_s = add_network_time_s(self._network, footprint, duration_s)
         if capacity := self._conditions.capacity:
             # A saturated cluster gives each running program about an equal share of its goodput.
             running = self._table.list_running()
             backlog = sum(other.remaining_fraction * other.demand.remote_operation_count for other in running)
-            count = demand.remote_operation_count
+            count = footprint.demand.remote_operation_count
             duration_s = max(duration_s, min(count * (len(running) + 1), backlog + count) / capacity)
         return duration_s
+
+
+def _list_programs(sequences: Sequence[ProgramSequence]) -> list[ScheduledProgram]:
+    return [program for sequence in sequences for program in sequence.programs]
+
+
+def _sum_times_s(reservation: Reservation, estimate_time_s: Callable[[Footprint], float]) -> float:
+    return sum(count * estimate_time_s(footprint) for footprint, count in reservation.program_counts.items())

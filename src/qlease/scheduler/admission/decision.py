@@ -1,9 +1,12 @@
 """Accepts a program only if it can finish. When the queue fills, the users with the most in it are refused first."""
 
-from qlease.model.errors import ProgramRefusedError
+import contextlib
+from collections.abc import Callable, Hashable, Iterator
+
+from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.program import Demand
 from qlease.protocol.storage_usage import estimate_disk_bytes
-from qlease.scheduler.admission.batch_planner import ProgramSequence
+from qlease.scheduler.admission.batch_planner import ProgramSequence, SequencePlans
 from qlease.scheduler.admission.conditions import (
     MAX_RETRY_AFTER_S,
     MIN_RETRY_AFTER_S,
@@ -14,10 +17,9 @@ from qlease.scheduler.admission.conditions import (
 from qlease.scheduler.admission.deadlines import DeadlineChecker
 from qlease.scheduler.admission.memory import MemoryBudget
 from qlease.scheduler.admission.route_latency import check_route_latency
-from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import Network
-from qlease.scheduler.placement.planner import Plan, Steps, plan_on_idle_network
+from qlease.scheduler.placement.planner import Plan, Steps, get_placement_key, plan_on_idle_network
 from qlease.scheduler.reservations.dispatch import Dispatcher
 from qlease.scheduler.reservations.program import Blocker, ScheduledProgram
 from qlease.scheduler.reservations.shares import Account
@@ -74,21 +76,23 @@ class Admission:
     def admit_program(self, *members: ScheduledProgram) -> Steps[None]:
         """Add a program, or all programs of a batch, to the table, or raise and add none. Known IDs stay as they are.
 
-        The first, which is the largest, starts if possible. The dispatcher starts the others, and unless they have a
-        deadline, also plans them.
+        Each distinct circuit must be feasible. The first program starts if possible. The dispatcher starts the others,
+        and unless they have a deadline, plans them again.
         """
-        table = self._table
+        table, dispatcher = self._table, self._dispatcher
         if not (programs := [member for member in members if member.id not in table.programs]):
             return
-        program, demand = programs[0], programs[0].demand
-        self._dispatcher.advance_time(program.admitted_at_s)
+        program, deadline_s, network = programs[0], programs[0].demand.deadline_s, dispatcher.network
+        dispatcher.advance_time(program.admitted_at_s)
         self.memory.check_programs(programs)
-        self.check_user(program.user, may_be_short=table.is_short(program))
-        network, batches, copies = self._dispatcher.network, self._dispatcher.batches, list[Plan]()
-        if demand.deadline_s is not None and program.fixed_plan is None:
-            copies = yield from self._plan_deadline(programs, demand.deadline_s)
-        plan, blocker = yield from self.plan_admission(program)
-        is_outdated = bool(copies) and network is not self._dispatcher.network
+        self.check_user(program.user, may_be_short=all(map(table.is_short, programs)))
+        sequence_plans: list[SequencePlans] = []
+        if deadline_s is not None and program.fixed_plan is None:
+            sequence_plans = yield from self._plan_deadline(programs, deadline_s)
+        # By program that stands for all with its placement key, a plan and what that must wait for.
+        starts = {} if deadline_s is not None else (yield from self._plan_other_circuits(programs))
+        plan, blocker = starts[program] = yield from self.plan_admission(program)
+        is_outdated = bool(sequence_plans) and network is not dispatcher.network
         if is_outdated or any(member.id in table.programs for member in programs):
             yield from self.admit_program(*programs)
             return
@@ -97,58 +101,91 @@ class Admission:
         self._check_quota(program.user, len(programs))
         disk_bytes = estimate_disk_bytes(member.demand for member in programs) + estimate_circuit_bytes(programs)
         self.conditions.check_disk_reservation(self._settings, disk_bytes, self._shard_count)
-        self._check_conditions(program, plan)
         program.plan, program.blocker = plan, blocker
-        sequences: list[ProgramSequence] = []
-        if demand.deadline_s is not None:
-            self._check_other_regions(plan.footprint, blocker, len(programs))
-            plans = batches.select_fitting_plans([plan, *copies], 1)
-            sequences = batches.build_sequences(programs, plans, table.running_load)
-            self._deadlines.check_user_share(program, plan.footprint, len(programs))
-            self._deadlines.check_present_load(sequences, demand.deadline_s, blocker)
-        elif blocker is not None:
-            self._deadlines.check_reserved_resources(program)
-        self._check_waiting_programs(program, plan.footprint, len(programs))
+        plans, sequences = [start[0] for start in starts.values()], list[ProgramSequence]()
+        if deadline_s is not None:
+            first_plans = next(iter(sequence_plans), {}) | {program.demand: plan}
+            sequence_plans = dispatcher.batches.select_fitting_plans({program: first_plans}, sequence_plans[1:])
+            sequences = dispatcher.batches.build_sequences(programs, sequence_plans, table.running_load)
+            plans = list({item.footprint: item for row in sequences for item in row.list_plans()}.values())
+            assert sum(len(sequence.programs) for sequence in sequences) == len(programs)
+        self._check_conditions(programs, plans)
+        if deadline_s is not None:
+            self._check_other_regions(plans, blocker, len(programs))
+            self._deadlines.check_present_load(sequences, deadline_s, blocker)
+        else:
+            for member in (member for member, start in starts.items() if start[1] is not None):
+                self._deadlines.check_reserved_resources(member)
+        self._check_waiting_programs(programs, plans)
         self.conditions.reserved_disk_bytes += disk_bytes
         for member in programs:
-            self._dispatcher.add_program(member)
+            dispatcher.add_program(member)
             self.memory.add_program(member)
         if len(programs) > 1:
             for sequence in sequences:
-                table.set_sequence(*sequence)
+                table.set_sequence(sequence.programs, sequence.list_plans())
         if blocker is None:
-            self._dispatcher.bind_program(program, plan, program.admitted_at_s)
+            dispatcher.bind_program(program, plan, program.admitted_at_s)
 
     def estimate_queue_wait_s(self, program: ScheduledProgram) -> float:
         """Return the time until one running program has ended, plus that of the programs which start first."""
         shares, first_s = self._dispatcher.shares, min((p.remaining_s for p in self._table.list_running()), default=0.0)
         return first_s + shares.estimate_wait_s(shares.find_account(program))
 
-    def _plan_deadline(self, programs: list[ScheduledProgram], deadline_s: float) -> Steps[list[Plan]]:
-        """Raise if an idle testbed would miss `deadline_s`. Return the plans that may run beside the first program."""
+    def _plan_other_circuits(
+        self, programs: list[ScheduledProgram]
+    ) -> Steps[dict[ScheduledProgram, tuple[Plan, Blocker | None]]]:
+        """Apply `plan_admission` to one program for each placement key but that of the first."""
+        starts, network = {}, self._complete_network
+        for program in _select_distinct(programs, lambda demand: get_placement_key(network, demand))[1:]:
+            with _name_program(programs, program):
+                starts[program] = yield from self.plan_admission(program)
+            yield
+        return starts
+
+    def _plan_deadline(self, programs: list[ScheduledProgram], deadline_s: float) -> Steps[list[SequencePlans]]:
+        """Raise if an idle testbed would miss `deadline_s`. For a batch, return the plans of its sequences.
+
+        The first sequence has a plan for every demand but, possibly, that of the first program.
+        """
         dispatcher, batches, network = self._dispatcher, self._dispatcher.batches, self._complete_network
-        plan = yield from self._plan_on_idle_testbed(programs[0].demand)
-        self._deadlines.check_idle_testbed([ProgramSequence(programs[:1], plan)], deadline_s)
+        idle_plans: SequencePlans = {}
+        for program in _select_distinct(programs, lambda demand: demand):
+            if idle_plans:
+                yield
+            with _name_program(programs, program):
+                plan = idle_plans[program.demand] = yield from self._plan_on_idle_testbed(program.demand)
+                self._deadlines.check_idle_program(program, plan.footprint, deadline_s)
         if len(programs) == 1:
             return []
-        plans = (yield from batches.plan_copies(network, programs, network.data_qubits, is_idle=True)) or [plan]
-        self._deadlines.check_idle_testbed(batches.build_sequences(programs, plans, Load(network)), deadline_s)
-        if self._table.programs or not dispatcher.network.is_complete or dispatcher.avoided_processors:
-            plans = yield from dispatcher.plan_batch(programs)
-        return plans[1:]
+        sequences = yield from batches.plan_sequences(network, programs, network.data_qubits, is_idle=True)
+        sequences[:1] = [idle_plans | next(iter(sequences), {})]
+        self._deadlines.check_idle_batch(batches.build_sequences(programs, sequences, Load(network)), deadline_s)
+        if not self._table.programs and dispatcher.network.is_complete and not dispatcher.avoided_processors:
+            return sequences
+        sequences = (yield from dispatcher.plan_batch(programs)) or [{}]
+        # The programs without a deadline will yield their data qubits.
+        demands = [demand for demand in list(idle_plans)[1:] if demand not in sequences[0]]
+        free, load = dispatcher.deadlines.compute_unreserved_qubits(programs[0]), self._table.running_load
+        sequences[0] |= yield from batches.plan_demands(dispatcher.network, programs[0].id, demands, load, free)
+        if not sequences[0].keys() >= set(demands):
+            detail = "a program of the batch does not fit the devices in service beside the programs with deadlines"
+            raise build_refusal("data qubits" if dispatcher.network.is_complete else "devices", detail, 10.0)
+        return sequences
 
     def _plan_on_idle_testbed(self, demand: Demand) -> Steps[Plan]:
         """Plan with every device in service, so that a refusal is permanent."""
         return plan_on_idle_network(self._dispatcher.policy, self._complete_network, demand)
 
-    def _check_other_regions(self, footprint: Footprint, blocker: Blocker | None, count: int) -> None:
+    def _check_other_regions(self, plans: list[Plan], blocker: Blocker | None, count: int) -> None:
         """A deadline that needs another region's scheduler must be a single program, and must start at once."""
         network = self._dispatcher.network
-        if network.model.own_region is None or footprint.regions in ((), (network.model.own_region,)):
+        regions = tuple(sorted({region for plan in plans for region in plan.footprint.regions}))
+        if network.model.own_region is None or regions in ((), (network.model.own_region,)):
             return
         if count > 1:
             detail = (
-                f"a batch with deadline_s must fit one region, but this one needs the regions {footprint.regions}; "
+                f"a batch with deadline_s must fit one region, but this one needs the regions {regions}; "
                 "submit its programs one by one"
             )
             raise ProgramRefusedError(detail) if network.is_complete else build_refusal("devices", detail, 10.0)
@@ -156,12 +193,12 @@ class Admission:
             detail = f"{blocker.message}, and a deadline that spans regions cannot wait"
             raise build_refusal(blocker.resource, detail, MIN_RETRY_AFTER_S)
 
-    def _check_conditions(self, program: ScheduledProgram, plan: Plan) -> None:
-        settings, table = self._settings, self._table
-        check_route_latency(self._complete_network.model, plan.placement)
-        if program.demand.sampling_cost_s > 0:
+    def _check_conditions(self, programs: list[ScheduledProgram], plans: list[Plan]) -> None:
+        for placement in dict.fromkeys(plan.placement for plan in plans):
+            check_route_latency(self._complete_network.model, placement)
+        if any(program.demand.sampling_cost_s > 0 for program in programs):
             self.conditions.check_sampler_backlog(
-                table, program.user, self._max_backlog_s, settings.max_running_programs
+                self._table, programs[0].user, self._max_backlog_s, self._settings.max_running_programs
             )
 
     def _check_quota(self, user: str, new_count: int = 1) -> None:
@@ -180,25 +217,30 @@ class Admission:
             )
             raise build_refusal("quota", detail, min(remaining_s, default=default_s))
 
-    def _check_waiting_programs(self, program: ScheduledProgram, footprint: Footprint, count: int) -> None:
-        """Check the queue for those of `count` programs like `program` that cannot start now.
+    def _check_waiting_programs(self, programs: list[ScheduledProgram], plans: list[Plan]) -> None:
+        """Check the queue for those of `programs` that cannot start now, as if each were the most demanding.
 
         A batch is no backlog of its own, so an idle cluster takes all of it.
         """
-        dispatcher, blocker, waiting_count = self._dispatcher, program.blocker, count
+        dispatcher, first, count = self._dispatcher, programs[0], len(programs)
+        blocker, waiting_count = first.blocker, count
         if blocker is None:
             if count == 1 or not self._table.programs:
                 return
-            is_pinned = program.demand.pinned_processors is not None
-            if (waiting_count := count - dispatcher.capacity.count_startable_copies(footprint, is_pinned)) <= 0:
+            is_pinned = first.demand.pinned_processors is not None
+            waiting_count -= min(
+                dispatcher.capacity.count_startable_copies(item.footprint, is_pinned) for item in plans
+            )
+            if waiting_count <= 0:
                 return
             shortage = Blocker("data qubits", f"the data qubits do not suffice for all {count} programs of the batch")
             blocker = dispatcher.capacity.check_running_count(count - 1) or shortage
+        longest = max(programs, key=self._table.estimate_duration_s)
         account, pinned_wait_s = (
-            dispatcher.shares.find_account(program),
-            dispatcher.shares.estimate_pinned_wait_s(program),
+            dispatcher.shares.find_account(longest),
+            dispatcher.shares.estimate_pinned_wait_s(first),
         )
-        self._check_queue(account, blocker, dispatcher.is_interactive(program), pinned_wait_s, waiting_count)
+        self._check_queue(account, blocker, dispatcher.is_interactive(longest), pinned_wait_s, waiting_count)
 
     def _check_queue(
         self, account: Account, blocker: Blocker, is_interactive: bool, pinned_wait_s: float = 0.0, new_count: int = 1
@@ -227,3 +269,24 @@ class Admission:
                 f"(max_backlog_s is {self._max_backlog_s:g} s)"
             )
             raise build_refusal(blocker.resource, detail, wait_s - 0.9 * self._max_backlog_s)
+
+
+def _select_distinct(programs: list[ScheduledProgram], get_key: Callable[[Demand], Hashable]) -> list[ScheduledProgram]:
+    """Return the first of `programs` for each key."""
+    if len(programs) == 1:
+        return programs
+    selected: dict[Hashable, ScheduledProgram] = {}
+    for program in programs:
+        selected.setdefault(get_key(program.demand), program)
+    return list(selected.values())
+
+
+@contextlib.contextmanager
+def _name_program(programs: list[ScheduledProgram], program: ScheduledProgram) -> Iterator[None]:
+    """Add the index of `program` to a permanent refusal, unless it is the first."""
+    try:
+        yield
+    except ProgramRefusedError as error:
+        if program is programs[0] or isinstance(error, OverloadedError):
+            raise
+        raise ProgramRefusedError(f"sources[{programs.index(program)}]: {error.message}") from None

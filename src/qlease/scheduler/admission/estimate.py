@@ -1,12 +1,9 @@
 """How long admission allows a placed program beside the programs that already run, from its `Demand` alone."""
 
-from collections.abc import Sequence
-
 import numpy as np
 from scipy.special import gammainccinv
 
 from qlease.ledger.finality import compute_min_lookahead_ns
-from qlease.model.program import Demand
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.estimates import AdmissionEstimate, RuntimeCosts
 from qlease.protocol.pacing import (
@@ -63,35 +60,35 @@ def _estimate_device_time_s(network: Network, footprint: Footprint, competing_s:
     return float(np.linalg.norm([footprint.max_chain_s, resource_s], _NORM_EXPONENT))
 
 
-def estimate_lease_time_s(network: Network, demand: Demand, footprint: Footprint) -> float:
+def estimate_lease_time_s(network: Network, footprint: Footprint) -> float:
     """Return the time that the lease window alone takes. It dominates when nearly all operations are local.
 
     The window advances once per cycle of a report, its commit, the next lease's commit and a round trip.
     A deadline must hold under any later load, so it counts the slowest cycle.
     """
-    pacing = choose_pacing(1, 1, 0)
+    demand, pacing = footprint.demand, choose_pacing(1, 1, 0)
     cycle_s = (pacing.report_interval_ns + 2 * pacing.hold_ns) / SECOND + 2 * float(network.one_way_delay_s.max())
     if demand.deadline_s is not None:
         cycle_s = (compute_slowest_cycle_ns(network.testbed) + footprint.spans_regions * BACKBONE_DELAY_NS) / SECOND
     return max(demand.operation_count / compute_lease_window(network.model.settings, 1) - 1, 0) * cycle_s
 
 
-def estimate_host_time_s(network: Network, demand: Demand, footprints: Sequence[Footprint]) -> float:
-    """Return the real time that one program for each of `footprints` needs, however fast the declared devices are."""
-    operation_s = demand.remote_operation_count * _HOST_OPERATION_S
-    return network.model.has_real_hosts * sum(operation_s + item.pair_count * _HOST_PAIR_S for item in footprints)
+def estimate_host_time_s(network: Network, footprint: Footprint) -> float:
+    """Return the real time that a program needs, however fast the declared devices are."""
+    operation_s = footprint.demand.remote_operation_count * _HOST_OPERATION_S
+    return network.model.has_real_hosts * (operation_s + footprint.pair_count * _HOST_PAIR_S)
 
 
-def estimate_run_time_s(network: Network, demand: Demand, footprint: Footprint, load: Load) -> float:
+def estimate_run_time_s(network: Network, footprint: Footprint, load: Load) -> float:
     """Return `estimate_duration_s`, extended where the lease window or the workers also limit the program."""
     bounds_s = [
-        estimate_duration_s(network, footprint, load, demand.phase_factor),
-        estimate_lease_time_s(network, demand, footprint),
+        estimate_duration_s(network, footprint, load, footprint.demand.phase_factor),
+        estimate_lease_time_s(network, footprint),
     ]
-    return max(float(np.linalg.norm(bounds_s, _NORM_EXPONENT)), estimate_host_time_s(network, demand, [footprint]))
+    return max(float(np.linalg.norm(bounds_s, _NORM_EXPONENT)), estimate_host_time_s(network, footprint))
 
 
-def estimate_network_time_s(network: Network, demand: Demand, footprint: Footprint) -> float:
+def estimate_network_time_s(network: Network, footprint: Footprint) -> float:
     """Return the time that the measured round trips take, however fast the declared devices are."""
     round_trips, processors = network.model.round_trips, footprint.processors
     controller_ns, relay_ns = (
@@ -104,13 +101,13 @@ def estimate_network_time_s(network: Network, demand: Demand, footprint: Footpri
     return (start_ns + _START_AND_FINISH_ROUND_TRIP_COUNT * relay_ns) / SECOND
 
 
-def add_network_time_s(network: Network, demand: Demand, footprint: Footprint, run_time_s: float) -> float:
+def add_network_time_s(network: Network, footprint: Footprint, run_time_s: float) -> float:
     """Return `run_time_s` with the measured round trips. Workers compute ahead, so the two overlap."""
-    network_s = estimate_network_time_s(network, demand, footprint)
+    network_s = estimate_network_time_s(network, footprint)
     return float((run_time_s**_NORM_EXPONENT + network_s**_NORM_EXPONENT) ** (1 / _NORM_EXPONENT))
 
 
-def estimate_reserve_s(network: Network, demand: Demand, footprint: Footprint, run_time_s: float) -> float:
+def estimate_reserve_s(network: Network, footprint: Footprint, run_time_s: float) -> float:
     """Return what a deadline must allow beyond `DEADLINE_SAFETY_FACTOR` times `run_time_s`.
 
     That is the sampling, one failover, the delays of loaded hosts, and the upper tail of the generation times where the
@@ -119,10 +116,10 @@ def estimate_reserve_s(network: Network, demand: Demand, footprint: Footprint, r
     tail_s = 0.0
     if pair_s := footprint.max_pair_s:
         # The sum of this many exponential generation times has a gamma distribution.
-        count = max(min(run_time_s / pair_s, demand.remote_operation_count), 1)
+        count = max(min(run_time_s / pair_s, footprint.demand.remote_operation_count), 1)
         tail_s = pair_s * (float(gammainccinv(count, _GENERATION_OVERRUN_PROBABILITY)) - count)
     uncovered_s = max(tail_s - (DEADLINE_SAFETY_FACTOR - 1) * run_time_s, 0)
-    sampling_s = compute_sampling_reserve_s(demand.sampling_cost_s, network.model)
+    sampling_s = compute_sampling_reserve_s(footprint.demand.sampling_cost_s, network.model)
     return sampling_s + estimate_load_delay_s(network, footprint) + uncovered_s
 
 
@@ -134,21 +131,15 @@ def estimate_load_delay_s(network: Network, footprint: Footprint) -> float:
     return (lookahead_ns + BUSIEST_PACING.report_interval_ns + BUSIEST_PACING.hold_ns) / SECOND
 
 
-def build_estimate(
-    network: Network, demand: Demand, plan: Plan, load: Load, queue_wait_s: float, commit_ns: int
-) -> AdmissionEstimate:
+def build_estimate(network: Network, plan: Plan, load: Load, queue_wait_s: float, commit_ns: int) -> AdmissionEstimate:
     footprint = plan.footprint
     idle_s = _estimate_device_time_s(network, footprint, 0.0)
     loaded_s = _estimate_device_time_s(network, footprint, _estimate_competing_s(footprint, load))
-    min_duration_s = max(
-        estimate_host_time_s(network, demand, [footprint]), estimate_network_time_s(network, demand, footprint)
-    )
+    min_duration_s = max(estimate_host_time_s(network, footprint), estimate_network_time_s(network, footprint))
     return AdmissionEstimate(
         placement=plan.placement,
         mean_hop_count=footprint.mean_hop_count,
         queue_wait_s=queue_wait_s,
-        duration_s=add_network_time_s(
-            network, demand, footprint, estimate_run_time_s(network, demand, footprint, load)
-        ),
+        duration_s=add_network_time_s(network, footprint, estimate_run_time_s(network, footprint, load)),
         costs=RuntimeCosts(loaded_s / idle_s if idle_s else 1.0, min_duration_s, commit_ns),
     )

@@ -79,9 +79,12 @@ class SamplingDeadlines:
         """Return, by program ID, what the other deadlines and those of `added` add to a job's reserve."""
         return self._compute_waits_s(self._list_jobs(added))
 
-    def compute_batch_wait_s(self, demand: Demand, count: int) -> float:
-        """Return the wait of one of `count` programs with `demand` on an idle cluster."""
-        return (count - 1) * _compute_sampling_s(demand.sampling_cost_s, self._model)
+    def compute_batch_wait_s(self, programs: Sequence[ScheduledProgram], demand: Demand | None = None) -> float:
+        """Return the wait of the one of `programs` with `demand` on an idle cluster, or else the time for all."""
+        cost_s = sum(program.demand.sampling_cost_s for program in programs)
+        if demand is not None:
+            cost_s = cost_s - demand.sampling_cost_s if demand.sampling_cost_s else 0.0
+        return _compute_sampling_s(cost_s, self._model)
 
     def compute_max_wait_s(self, demand: Demand) -> float:
         """Return the longest wait throughout which a job is urgent."""

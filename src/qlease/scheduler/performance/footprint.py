@@ -17,7 +17,7 @@ _ROUTE_IMBALANCE_FACTOR = 1.1
 
 @dataclass(frozen=True, eq=False)
 class Footprint:
-    """The needs of one whole program.
+    """The needs of one whole program with `demand`.
 
     It occupies `resources[i]` for `work_s[i]`, and links for `link_work_s` in all. `chain_s` is the duration of its
     longest dependency chain, and `duration_s` the least that it takes alone on the testbed.
@@ -30,6 +30,7 @@ class Footprint:
     `regions`.
     """
 
+    demand: Demand
     processors: IntArray
     qubit_counts: IntArray
     resources: IntArray
@@ -141,6 +142,7 @@ class FootprintBuilder:
         trips_s, max_trips_s = _sum_chain_s([*self._correction_times_s, *signals_s], demand.correction_wait_count)
         chain_s = local_s + pairs_s + trips_s
         return Footprint(
+            demand=demand,
             processors=np.array(self._processors, dtype=np.intp),
             qubit_counts=np.array(demand.qubit_counts, dtype=np.intp),
             resources=resources,

@@ -5,7 +5,7 @@ import dataclasses
 import itertools
 import logging
 import pkgutil
-from collections.abc import Generator, Sequence
+from collections.abc import Generator, Hashable, Sequence
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -70,6 +70,12 @@ def load_policy(name: str) -> PlacementPolicy:
 def is_costly_to_plan(demand: Demand) -> bool:
     """Return whether planning `demand` takes many steps."""
     return len(demand.edges) > _MAX_CHEAP_EDGE_COUNT
+
+
+def get_placement_key(network: Network, demand: Demand) -> Hashable:
+    """Demands with equal keys have the same feasible placements."""
+    edges = tuple(edge[:2] for edge in demand.edges)
+    return demand.qubit_counts, demand.pinned_processors, edges, demand.options, network.model.choose_swapping(demand)
 
 
 def plan_program(

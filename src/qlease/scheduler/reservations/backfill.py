@@ -90,8 +90,9 @@ class ReservationTable:
             end_s = self._compute_end_s(other)
             if end_s <= max(now_s, schedule.latest_starts_s[index] - schedule.reaction_s):
                 continue
-            if other.plan is None or not new.footprint.shares_resource(footprint := other.plan.footprint):
+            if other.plan is None or not any(map(other.plan.footprint.shares_resource, new.program_counts)):
                 continue
+            footprint = other.plan.footprint
             time_s = now_s
             if not other.is_running:
                 earlier = self._guard.find_start_conflict(other, footprint)

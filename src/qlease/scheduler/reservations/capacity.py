@@ -6,6 +6,7 @@ from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.network import FloatArray, IntArray, Network
 from qlease.scheduler.performance.queueing import compute_usable_link_share
 from qlease.scheduler.reservations.program import Blocker
+from qlease.scheduler.reservations.reservation import DataQubits
 from qlease.scheduler.reservations.table import ProgramTable
 
 # Fewer programs than this could not keep every link busy, so link load never limits the testbed to fewer.
@@ -106,7 +107,7 @@ def find_hot_resource(footprint: Footprint, utilization: FloatArray, mean_link_u
     return resource if utilization[resource] > HOT_UTILIZATION + HOT_FACTOR * mean_link_utilization else None
 
 
-def check_data_qubits(footprint: Footprint, free_data_qubits: IntArray) -> Blocker | None:
+def check_data_qubits(footprint: Footprint | DataQubits, free_data_qubits: IntArray) -> Blocker | None:
     free = free_data_qubits[footprint.processors]
     if (free >= footprint.qubit_counts).all():
         return None

@@ -1,8 +1,8 @@
 """Keeps the admitted deadlines attainable: which programs may start beside them, and which must be suspended."""
 
 import math
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
@@ -13,12 +13,13 @@ from qlease.scheduler.admission.estimate import (
     estimate_start_and_finish_s,
 )
 from qlease.scheduler.admission.sampling_deadlines import SamplingDeadlines
-from qlease.scheduler.performance.footprint import Footprint
+from qlease.scheduler.performance.footprint import Footprint, estimate_nominal_times
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import IntArray, Network
 from qlease.scheduler.reservations.capacity import check_data_qubits
-from qlease.scheduler.reservations.deadline_schedule import TOLERANCE_S, Conflict, DeadlineSchedule, Reservation
+from qlease.scheduler.reservations.deadline_schedule import TOLERANCE_S, Conflict, DeadlineSchedule
 from qlease.scheduler.reservations.program import Blocker, ScheduledProgram
+from qlease.scheduler.reservations.reservation import Reservation, merge_data_qubits, merge_loads
 from qlease.scheduler.reservations.table import ProgramTable
 
 # A program starts beside a deadline only if it can finish, or run for this long, before it has to be suspended.
@@ -60,7 +61,7 @@ class DeadlineGuard:
         revision = (self._table.deadline_revision, self.sampling.revision)
         if self._revision != revision or self.now_s > self._expires_at_s:
             reservations = list(self._iterate_reservations())
-            self._run_times_s = {item.footprint: self._run_times_s[item.footprint] for item in reservations}
+            self._run_times_s = {key: self._run_times_s[key] for item in reservations for key in item.program_counts}
             self._schedule = self._build_schedule(reservations)
             self._batch_indexes = {get_batch_key(item.program): index for index, item in enumerate(reservations)}
             self._revision, self._tightening_revision = revision, self._table.tightening_revision
@@ -72,18 +73,17 @@ class DeadlineGuard:
         """Return whether the other deadlines allow for the present plan of `program`, which stays until it starts."""
         return program.demand.deadline_s is not None and program in self.get_schedule().indexes
 
-    def build_reservation(
-        self, program: ScheduledProgram, footprint: Footprint, wave_count: float = 1.0
-    ) -> Reservation:
-        if footprint not in self._run_times_s:
-            self._run_times_s[footprint] = estimate_run_time_s(
-                self._network, program.demand, footprint, self._idle_load
-            )
-        run_time_s = add_network_time_s(self._network, program.demand, footprint, self._run_times_s[footprint])
-        fraction = program.remaining_fraction
-        alone_s = (wave_count - 1 + fraction) * run_time_s + (1 - fraction) * estimate_start_and_finish_s(self._network)
-        reserve_s = estimate_reserve_s(self._network, program.demand, footprint, alone_s)
-        return Reservation(program, footprint, alone_s, reserve_s, wave_count)
+    def build_reservation(self, program: ScheduledProgram, counts: Mapping[Footprint, int]) -> Reservation:
+        """`counts` has the number of programs by footprint. It begins with `program`, and includes its successors."""
+        network, first = self._network, next(iter(counts))
+        for footprint in counts.keys() - self._run_times_s.keys():
+            self._run_times_s[footprint] = estimate_run_time_s(network, footprint, self._idle_load)
+        times_s = {item: add_network_time_s(network, item, self._run_times_s[item]) for item in counts}
+        done_s = (1 - program.remaining_fraction) * (times_s[first] - estimate_start_and_finish_s(network))
+        alone_s = sum(count * times_s[footprint] for footprint, count in counts.items()) - done_s
+        reserve_s = max(estimate_reserve_s(network, footprint, alone_s) for footprint in counts)
+        loads = merge_loads(first, program.remaining_fraction, counts)
+        return Reservation(program, first, counts, merge_data_qubits(counts), loads, alone_s, reserve_s)
 
     def extend_schedule(
         self, reservations: Sequence[Reservation], added: Sequence[ScheduledProgram] = ()
@@ -175,10 +175,10 @@ class DeadlineGuard:
         }
         return (max(works_s, key=works_s.__getitem__), conflict) if works_s else None
 
-    def sum_data_qubits(self, reservations: list[Reservation]) -> IntArray:
+    def sum_data_qubits(self, reservations: Sequence[Reservation]) -> IntArray:
         empty = np.zeros(0, np.intp)
-        processors = np.concatenate([empty, *(item.footprint.processors for item in reservations)])
-        counts = np.concatenate([empty, *(item.footprint.qubit_counts for item in reservations)])
+        processors = np.concatenate([empty, *(item.data_qubits.processors for item in reservations)])
+        counts = np.concatenate([empty, *(item.data_qubits.qubit_counts for item in reservations)])
         return np.bincount(processors, counts, self._network.processor_count).astype(np.intp)
 
     def compute_unreserved_qubits(self, program: ScheduledProgram) -> IntArray:
@@ -213,7 +213,10 @@ class DeadlineGuard:
         # Admission checks the placement of a new program.
         if own is None and not program.is_waiting:
             return None
-        late = self.extend_schedule([self.build_reservation(program, footprint, own.wave_count if own else 1.0)])[1]
+        counts = {footprint: 1}
+        if own is not None:
+            counts = {footprint if key is own.footprint else key: count for key, count in own.program_counts.items()}
+        late = self.extend_schedule([self.build_reservation(program, counts)])[1]
         if late is None:
             return None
         if not len(footprint.resources):
@@ -225,7 +228,10 @@ class DeadlineGuard:
         return self.get_schedule().indexes.get(program, self._batch_indexes.get(get_batch_key(program)))
 
     def _iterate_reservations(self) -> Iterator[Reservation]:
-        """The first program of a sequence stands for all of it. Programs without a sequence are divided evenly."""
+        """The first program of a sequence stands for all of it. Programs without a sequence are divided evenly.
+
+        Those have no plan yet, so each counts as at least one more of the first program, and by its nominal duration.
+        """
         batches: defaultdict[BatchKey, list[ScheduledProgram]] = defaultdict(list)
         for program in self._table.list_with_deadline():
             if program.due_at_s >= self.now_s:
@@ -234,10 +240,16 @@ class DeadlineGuard:
         for members in batches.values():
             plans = [(member, member.plan) for member in members if member.plan is not None]
             placed = [(p, plan) for p, plan in plans if p.has_started or p in p.sequence[:1]] or plans[:1]
-            counts = [max(len(member.sequence), 1) for member, _ in placed]
-            unassigned_count = len(members) - sum(counts)
-            for (member, plan), count in zip(placed, counts, strict=True):
-                arguments = (member, plan.footprint, count + math.ceil(unassigned_count / len(placed)))
-                key = (*arguments, member.remaining_fraction, self._network.model.round_trips.revision)
-                self._reservations[key] = previous.get(key) or self.build_reservation(*arguments)
+            assigned = {other for member, _ in placed for other in (member, *member.sequence)}
+            durations_s = [self._estimate_nominal_s(member) for member in members if member not in assigned]
+            for member, plan in placed:
+                counts = Counter(item.footprint for item in (plan, *member.list_successor_plans(plan)))
+                if durations_s:
+                    copy_count = np.maximum(np.array(durations_s) / self._estimate_nominal_s(member), 1).sum()
+                    counts[plan.footprint] += math.ceil(copy_count / len(placed))
+                key = (member, *counts.items(), member.remaining_fraction, self._network.model.round_trips.revision)
+                self._reservations[key] = previous.get(key) or self.build_reservation(member, counts)
                 yield self._reservations[key]
+
+    def _estimate_nominal_s(self, program: ScheduledProgram) -> float:
+        return estimate_nominal_times(self._network, program.demand)[1] + estimate_start_and_finish_s(self._network)

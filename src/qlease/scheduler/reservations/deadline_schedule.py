@@ -15,6 +15,7 @@ from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import FloatArray, IntArray, Network
 from qlease.scheduler.reservations.program import ScheduledProgram
+from qlease.scheduler.reservations.reservation import Reservation
 
 # The time from a delay of a program until its competitors have stopped: a report, a status, a review and two commits.
 REACTION_S = 0.5
@@ -28,21 +29,6 @@ _MAX_OVERTAKEN_QUEUE_S = 0.06
 _NEGLIGIBLE_PAIR_COUNT = 5
 # A smaller delay is a rounding error.
 TOLERANCE_S = 1e-3
-
-
-class Reservation(NamedTuple):
-    """A program with a deadline, which still needs `alone_s` on an idle testbed, and must end `reserve_s` early.
-
-    It stands for `wave_count` programs of its batch in succession, each with `footprint`.
-    The sampling of other deadlines adds `sampling_wait_s` to its reserve.
-    """
-
-    program: ScheduledProgram
-    footprint: Footprint
-    alone_s: float
-    reserve_s: float
-    wave_count: float = 1.0
-    sampling_wait_s: float = 0.0
 
 
 class Conflict(NamedTuple):
@@ -66,34 +52,28 @@ class DeadlineSchedule:
         is_regional = network.model.own_region is not None
         self.reaction_s = (REACTION_S + is_regional * _REVOCATION_S) * max(network.testbed.spec.time_scale, 1.0)
         self._network = network
-        programs, footprints = [item.program for item in reservations], [item.footprint for item in reservations]
-        entry_counts = np.array([len(footprint.resources) for footprint in footprints], np.intp)
+        entry_counts = np.array([len(item.loads.resources) for item in reservations], np.intp)
         # By entry, the index of its reservation and its resource.
-        self._rows = rows = np.arange(len(footprints)).repeat(entry_counts)
-        self._resources: IntArray = np.concatenate([np.zeros(0, np.intp), *(f.resources for f in footprints)])
-        work_s = np.concatenate([np.zeros(0), *(footprint.work_s for footprint in footprints)])
-        self._factors = np.concatenate([np.zeros(0), *(footprint.delay_factors for footprint in footprints)])
-        self._factors *= network.contention_factors[self._resources]
-        self._can_overtake = np.array([footprint.is_ordered_by_deadline for footprint in footprints], np.bool_)[rows]
-        self._own_queues_s = work_s * np.array([footprint.queue_share for footprint in footprints])[rows]
+        self._rows = rows = np.arange(len(reservations)).repeat(entry_counts)
+        self._resources: IntArray = np.concatenate([np.zeros(0, np.intp), *(r.loads.resources for r in reservations)])
+        values = np.concatenate([np.zeros((6, 0)), *(item.loads.values for item in reservations)], axis=1)
+        own, first_loads, self._own_queues_s = values[:2], values[2:4], values[4]
+        self._factors = values[5] * network.contention_factors[self._resources]
+        can_overtake = [all(key.is_ordered_by_deadline for key in item.program_counts) for item in reservations]
+        self._can_overtake = np.array(can_overtake, np.bool_)[rows]
         self._due_s = np.array([item.program.due_at_s - item.reserve_s - item.sampling_wait_s for item in reservations])
 
-        fractions = np.array([program.remaining_fraction for program in programs])[rows]
-        waves = np.array([item.wave_count for item in reservations])[rows]
-        utilization = work_s / np.array([footprint.duration_s for footprint in footprints])[rows]
-        own = np.stack([work_s * (fractions + waves - 1), utilization])
-        self.utilization = np.bincount(self._resources, utilization, network.resource_count)
+        self.utilization = np.bincount(self._resources, own[1], network.resource_count)
         alone_s = np.array([item.alone_s for item in reservations])
         totals = np.stack([np.bincount(self._resources, values)[self._resources] for values in own])
         everyone_s = self._bound_times_s(alone_s, totals - own)
         self._yields_until_s = self._due_s - DEADLINE_SAFETY_FACTOR * everyone_s - self.reaction_s
-        self.is_fixed = np.array([is_regional and footprint.spans_regions for footprint in footprints], np.bool_)
+        self.is_fixed = np.array([is_regional and item.footprint.spans_regions for item in reservations], np.bool_)
         self._yields_until_s[self.is_fixed] = -np.inf
         self.needed_s = self._bound_times_s(alone_s, self._sum_unyielding(own) - own)
         self.latest_starts_s = self._due_s - DEADLINE_SAFETY_FACTOR * self.needed_s
-        is_running = np.array([program.is_running for program in programs])[rows]
-        running = np.stack([work_s * fractions, utilization]) * is_running
-        self._running_unyielding = self._sum_unyielding(running)
+        is_running = np.array([item.program.is_running for item in reservations], np.bool_)[rows]
+        self._running_unyielding = self._sum_unyielding(first_loads * is_running)
 
     def is_yielding(self, program: ScheduledProgram, index: int) -> bool:
         """Return whether `program` may be suspended until the deadline of reservation `index`."""

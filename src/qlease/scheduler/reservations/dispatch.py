@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from qlease.model.errors import ProgramRefusedError
-from qlease.scheduler.admission.batch_planner import BatchPlanner
+from qlease.scheduler.admission.batch_planner import BatchPlanner, SequencePlans
 from qlease.scheduler.admission.quota_gate import QuotaGate
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.network import IntArray, Network
@@ -120,6 +120,8 @@ class Dispatcher:
         self.network = network
         for program in self.table.list_waiting():
             program.next_attempt_at_s = 0.0
+            if program.is_successor and not self._has_sequence_plan_in_service(program):
+                self.table.end_sequence(program)
             if program.plan is None or not self._is_in_service(program.plan.footprint):
                 self.table.set_plan(program, None)
                 program.blocker = None
@@ -185,9 +187,9 @@ class Dispatcher:
                         return reserved, self._find_blocker(program, reserved.footprint)
                     return plan, blocker
 
-    def plan_batch(self, programs: list[ScheduledProgram]) -> Steps[list[Plan]]:
-        """Return plans for a new batch with a deadline that can run together."""
-        return self.batches.plan_copies(self.network, programs, self._get_preferred_qubits(programs[0]))
+    def plan_batch(self, programs: list[ScheduledProgram]) -> Steps[list[SequencePlans]]:
+        """Return the plans of sequences that can run together, for a new batch with a deadline."""
+        return self.batches.plan_sequences(self.network, programs, self._get_preferred_qubits(programs[0]))
 
     def is_interactive(self, program: ScheduledProgram) -> bool:
         """Return whether `program` is short and one of few such that its user runs. Soft limits do not apply to it."""
@@ -408,7 +410,7 @@ class Dispatcher:
         starting_count = 0
         if program.demand.deadline_s is not None and not self.deadlines.is_reserved(program):
             # It may not yield to the reserved programs, so it must leave them their share of the running limit.
-            starting_count = len(self.batches.list_waiting_footprints())
+            starting_count = len(self.batches.list_waiting_reservations())
         count_blocker = self._check_running_count(program, footprint, starting_count)
         # A deadline may be admitted to wait for the running count alone, so that must not hide another blocker.
         if count_blocker is not None and program.demand.deadline_s is None:
@@ -441,6 +443,11 @@ class Dispatcher:
         preferred = free.copy()
         preferred[self.avoided_processors] = -1
         return free if describe_qubit_shortage(program.demand, preferred) else preferred
+
+    def _has_sequence_plan_in_service(self, program: ScheduledProgram) -> bool:
+        """A successor with the demand of its sequence's first program takes over that one's plan instead."""
+        assert program.sequence_plan is not None
+        return program.demand == program.sequence[0].demand or self._is_in_service(program.sequence_plan.footprint)
 
     def _is_in_service(self, footprint: Footprint) -> bool:
         network = self.network

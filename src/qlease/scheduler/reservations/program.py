@@ -56,7 +56,7 @@ class ScheduledProgram:
     `acknowledged_count` is None until its shard reports it, and was `start_acknowledged_count` at its last start.
     A run that has committed nothing is not preempted within `commit_timeout_s`.
     It `is_light` if its present run started on overloaded links, as that of a light user.
-    The programs of a `sequence` share that list, and take over the plan of its first in turn; see `batch_planner`.
+    The programs of a `sequence` share that list, and run in turn, each with its `sequence_plan`; see `batch_planner`.
     Other regions may hold devices for its `fixed_plan`. It `is_foreign` while this region does so for another.
     """
 
@@ -83,6 +83,7 @@ class ScheduledProgram:
     fixed_plan: Plan | None = None
     is_foreign: bool = False
     sequence: list["ScheduledProgram"] = field(default_factory=list, repr=False)
+    sequence_plan: Plan | None = field(default=None, repr=False)
     # Both matter only until the program appears in its shard.
     memory_bytes: int = 0
     renewed_at_s: float = 0.0
@@ -116,6 +117,14 @@ class ScheduledProgram:
     def remaining_s(self) -> float:
         """The time that it still needs alone on the testbed."""
         return self.remaining_fraction * self.plan.footprint.duration_s if self.plan else 0.0
+
+    def list_successor_plans(self, own_plan: Plan) -> list[Plan]:
+        """Return the plans of the later programs in its sequence. Those with its demand take over `own_plan`."""
+        plans = []
+        for successor in self.sequence[1:] if self in self.sequence[:1] else ():
+            assert successor.sequence_plan is not None
+            plans.append(own_plan if successor.demand == self.demand else successor.sequence_plan)
+        return plans
 
     def is_repeating_step(self, now_s: float) -> bool:
         return not self.has_committed and now_s - self.started_at_s < self.commit_timeout_s

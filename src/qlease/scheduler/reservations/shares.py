@@ -14,6 +14,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from qlease.model.program import Demand
+from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.network import Network
 from qlease.scheduler.reservations.capacity import LIGHT_SHARE, Capacity
 from qlease.scheduler.reservations.program import ScheduledProgram, State
@@ -134,6 +136,9 @@ class FairShare:
     def compute_share(self, program: ScheduledProgram) -> float:
         return self._compute_share_and_cost_s(program)[0]
 
+    def compute_footprint_share(self, footprint: Footprint) -> float:
+        return self._measure_demand(footprint.demand, footprint, footprint.duration_s)[0]
+
     def compute_usage_s(self, account: Account, added_cost_s: float = 0.0) -> float:
         cost_s = self._decay_usage(account) + account.running_cost_s + added_cost_s
         cost_s += self.other_usage_s[account.is_short].get(account.user, 0.0)
@@ -240,20 +245,24 @@ class FairShare:
         assert math.isclose(self.backlog_s, sum(account.backlog_s for account in accounts), abs_tol=1e-9)
 
     def _compute_share_and_cost_s(self, program: ScheduledProgram) -> tuple[float, float]:
-        """Even the shortest program holds its resources until the catalog learns of its end."""
-        network, demand, duration_s = self._network, program.demand, self._table.estimate_duration_s(program)
+        footprint = program.plan.footprint if program.plan else None
+        return self._measure_demand(program.demand, footprint, self._table.estimate_duration_s(program))
+
+    def _measure_demand(self, demand: Demand, footprint: Footprint | None, duration_s: float) -> tuple[float, float]:
+        """Return the share and the cost. A program holds its resources at least until the catalog learns of its end."""
+        network = self._network
         link_work_s = demand.remote_operation_count * network.typical_generation_s
-        if program.plan is not None:
-            link_work_s = program.plan.footprint.link_work_s
+        if footprint is not None:
+            link_work_s = footprint.link_work_s
         duration_s = max(duration_s, self._table.short_duration_s)
         share = max(
             1 / max(self._capacity.running_limit, 1),
             sum(demand.qubit_counts) / self._qubit_count,
             link_work_s / duration_s / max(len(network.own_links), 1),
         )
-        if network.model.own_region is not None and program.plan is not None:
+        if network.model.own_region is not None and footprint is not None:
             # Each of its regions charges it.
-            share /= max(len(program.plan.footprint.regions), 1)
+            share /= max(len(footprint.regions), 1)
         return share, share * min(duration_s, self._half_life_s)
 
     def _compute_aging_factor(self, account: Account) -> float:

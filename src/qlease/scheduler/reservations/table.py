@@ -85,6 +85,7 @@ class ProgramTable:
     def set_state(self, program: ScheduledProgram, state: State, plan: Plan | None) -> None:
         """Apply one of `TRANSITIONS`. A successor that starts or ends leaves its sequence."""
         assert state in TRANSITIONS[program.state], f"program {program.id}: {program.state} cannot become {state}"
+        _check_plan(program, plan)
         if program.state is not State.NEW:
             self._count_program(program, -1)
         program.state, program.plan = state, plan
@@ -99,24 +100,32 @@ class ProgramTable:
         if is_final or program.is_successor:
             self._leave_sequence(program)
         elif plan is None:
-            self._end_sequence(program)
+            self.end_sequence(program)
 
     def set_plan(self, program: ScheduledProgram, plan: Plan | None) -> None:
         """Replace the plan of a waiting program. A sequence ends when its first program loses its plan."""
         assert program.is_waiting, f"program {program.id} cannot change its plan in {program.state}"
+        _check_plan(program, plan)
         program.plan = plan
         self._record_change(program, is_tightening=True)
         if plan is None and not program.is_successor:
-            self._end_sequence(program)
+            self.end_sequence(program)
 
-    def set_sequence(self, programs: list[ScheduledProgram], plan: Plan) -> None:
-        """Reserve `plan` for `programs`. If the first runs, `plan` must be its own."""
-        for program in programs:
-            program.sequence = programs
+    def set_sequence(self, programs: list[ScheduledProgram], plans: list[Plan]) -> None:
+        """Reserve one of `plans` for each of `programs`. If the first runs, its plan must be the present one."""
+        for program, plan in zip(programs, plans, strict=True):
+            _check_plan(program, plan)
+            program.sequence, program.sequence_plan = programs, plan
         self._record_change(programs[0], is_tightening=True)
         if not programs[0].is_running:
             programs[0].next_attempt_at_s = 0.0
-            self.set_plan(programs[0], plan)
+            self.set_plan(programs[0], plans[0])
+
+    def end_sequence(self, program: ScheduledProgram) -> None:
+        """Dissolve the sequence that `program` is in. Its first program keeps its plan."""
+        self._record_change(program, is_tightening=True)
+        for member in program.sequence:
+            member.sequence, member.sequence_plan = [], None
 
     def set_remaining_fraction(self, program: ScheduledProgram, fraction: float) -> None:
         if program.plan is not None and program.is_running:
@@ -149,13 +158,11 @@ class ProgramTable:
             self.tightening_revision += is_tightening
 
     def _leave_sequence(self, program: ScheduledProgram) -> None:
-        sequence, program.sequence = program.sequence, []
-        if len(sequence) > 1 and (plan := sequence[0].plan) is not None:
-            self.set_sequence([member for member in sequence if member is not program], plan)
-
-    def _end_sequence(self, program: ScheduledProgram) -> None:
-        for member in program.sequence:
-            member.sequence = []
+        if len(sequence := program.sequence) > 1 and (plan := sequence[0].plan) is not None:
+            plans = dict(zip(sequence, [plan, *sequence[0].list_successor_plans(plan)], strict=True))
+            del plans[program]
+            self.set_sequence(list(plans), list(plans.values()))
+        program.sequence, program.sequence_plan = [], None
 
     def _count_program(self, program: ScheduledProgram, sign: int) -> None:
         # The waiting programs of a batch may have counted on the plan of one that ends.
@@ -174,3 +181,7 @@ class ProgramTable:
                 load.add_footprint(program.plan.footprint, program.remaining_fraction, sign)
             self._mean_utilization = None
             self.crossing_count += sign * program.plan.footprint.spans_regions
+
+
+def _check_plan(program: ScheduledProgram, plan: Plan | None) -> None:
+    assert plan is None or plan.footprint.demand == program.demand, f"program {program.id} got another demand's plan"
