@@ -1,6 +1,7 @@
 """Quotas, fair share, idempotency keys and refusals keep their meaning when each region has its own scheduler."""
 
 from collections import Counter
+from functools import partial
 from types import NoneType
 
 import pytest
@@ -8,11 +9,11 @@ import pytest
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.errors import AuthenticationError, OverloadedError, ProgramRefusedError
 from qlease.model.program import derive_program_id
-from qlease.model.testbed import BUILT_IN_TESTBEDS
+from qlease.model.testbed import BUILT_IN_TESTBEDS, ProcessorOverride
 from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import AdmitBatch, AdmitProgram, BatchMember, RenewAdmissions, SetDrained
 from qlease.protocol.ledger_api import PlaceProgram
-from qlease.protocol.scheduler_choice import find_home_region
+from qlease.protocol.scheduler_choice import SchedulerChooser, find_home_region
 from qlease.verify.simulated_cluster import build_layout
 from qlease.verify.simulation.gateway import SimulatedGateway
 from tests.catalog.regions import RegionalCluster, build_program
@@ -67,6 +68,23 @@ def test_batch_beyond_the_quota_leaves_no_program_in_any_table():
         admit_batch(cluster, 1, build_demand(qubit_count=1), 3)
     assert (list(cluster.get_state().programs), cluster.get_dispatcher(1).table.programs) == (["0a"], {})
     assert len(admit_batch(cluster, 1, build_demand(qubit_count=1), 2)) == 2
+
+
+def test_batch_with_a_deadline_goes_to_the_only_region_that_fits_it():
+    cluster = RegionalCluster(3, overrides=(ProcessorOverride(3, data_qubits=99), ProcessorOverride(4, data_qubits=99)))
+    demand, home_regions = build_demand(remote_count=1, qubit_count=9, deadline_s=60.0), set()
+
+    async def call_scheduler(request):
+        call = partial(cluster.client.call, request=request, response_type=list[PlaceProgram])
+        responses.append(await SchedulerChooser().call_scheduler(call, cluster.layout, request))
+
+    for program_id in ("0000", "8000", "f000"):
+        responses, members = [], [BatchMember(f"{program_id}0{index}", 0, 0) for index in range(2)]
+        home_regions.add(find_home_region(cluster.layout, members[0].program_id, demand))
+        cluster.client.start_task(call_scheduler(AdmitBatch(members, "ada", [demand])))
+        cluster.run_for(0.5)
+        assert set(responses[0][0].placement.processors) == {3, 4}
+    assert home_regions == {0, 1, 2}
 
 
 def test_one_id_is_admitted_by_only_one_region():

@@ -65,9 +65,9 @@ class HistoryWriter:
         command = [self.command, "cluster", *arguments, "--data-dir", self.data_directory]
         return subprocess.run(command, env=environment, check=True, stdout=subprocess.PIPE).stdout
 
-    def start_release(self, command):
+    def start_release(self, command, options=CLUSTER_OPTIONS):
         self.command = command
-        self.run_command("up", *([] if self.data_directory.exists() else CLUSTER_OPTIONS.split()))
+        self.run_command("up", *([] if self.data_directory.exists() else options.split()))
         status = json.loads(self.run_command("status", "--json"))
         token = (self.data_directory / "admin.token").read_text().strip()
         self.token_owners[token] = "admin"

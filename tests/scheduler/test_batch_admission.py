@@ -17,10 +17,14 @@ MIB = 1 << 20
 
 
 def admit_batch(scheduler, user, count, demand, memory_bytes=0):
+    return admit_demands(scheduler, user, [demand] * count, memory_bytes)
+
+
+def admit_demands(scheduler, user, demands, memory_bytes=0):
     scheduler.time_s += 0.001
     programs = [
         ScheduledProgram(f"{scheduler.time_s}/{index}", user, demand, scheduler.time_s, memory_bytes=memory_bytes)
-        for index in range(count)
+        for index, demand in enumerate(demands)
     ]
     run_steps(scheduler.admission.admit_program(*programs))
     run_steps(scheduler.dispatcher.dispatch_programs(scheduler.time_s))

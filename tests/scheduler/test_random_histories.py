@@ -7,13 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.model.errors import ProgramRefusedError
+from qlease.model.placement_check import describe_placement_defect
 from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import User
 from qlease.scheduler.performance.network import Network
-from tests.scheduler.demands import build_demand, list_chain_edges
+from tests.scheduler.demands import build_demand, list_chain_edges, list_complete_edges
 from tests.scheduler.test_admission import Scheduler
-from tests.scheduler.test_batch_admission import admit_batch
+from tests.scheduler.test_batch_admission import admit_batch, admit_demands
 
 TICK_S = 0.25
 
@@ -67,4 +68,40 @@ def test_every_accepted_program_ends_and_meets_its_deadline_unless_devices_fail(
     while scheduler.table.programs:
         late_ids += advance_programs(scheduler)
         assert scheduler.time_s < timeout_s
+    assert has_faults or late_ids == []
+
+
+def draw_mixed_batch(random):
+    """Like `sources`: different circuits with one deadline and, if they are pinned, one partition."""
+    first, demands = draw_demand(random), []
+    deadline_s = random.choice([None, 8.0, 30.0, 200.0])
+    for _ in range(random.choice([2, 3, 9])):
+        demand = replace(draw_demand(random), pinned_processors=None)
+        if pinned := first.pinned_processors:
+            pairs = list_complete_edges(len(pinned))
+            edges = sorted(random.sample(pairs, min(len(pairs), random.randint(0, 3))))
+            demand = build_demand(edges, remote_count=random.choice([1, 300]), qubit_count=9, pinned=pinned)
+        demands.append(replace(demand, deadline_s=deadline_s))
+    return demands
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_each_program_of_a_mixed_batch_has_its_own_plan_and_meets_the_deadline(seed):
+    random, has_faults, late_ids, admitted_count = Random(seed), seed % 3 == 0, [], 0
+    spec = TestbedSpec(processor_count=6, links=build_grid_links(2, 3), data_qubits=16)
+    scheduler = Scheduler(spec, max_running_programs=random.choice([1, 3, 400]))
+    for step in range(100_000):
+        if step < 150 and random.random() < 0.3:
+            with contextlib.suppress(ProgramRefusedError):
+                admitted_count += len(admit_demands(scheduler, f"user-{random.randrange(4)}", draw_mixed_batch(random)))
+        if step < 150 and has_faults and random.random() < 0.05 and scheduler.dispatcher.capacity.max_running_count > 1:
+            change_capacity(scheduler, random)
+        if step == 150:
+            scheduler.dispatcher.set_network(scheduler.network, scheduler.time_s)
+        for program in scheduler.table.list_running():
+            assert describe_placement_defect(program.demand, program.plan.placement) is None
+        late_ids += advance_programs(scheduler)
+        if step > 150 and not scheduler.table.programs:
+            break
+    assert admitted_count and not scheduler.table.programs
     assert has_faults or late_ids == []

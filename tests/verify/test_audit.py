@@ -110,6 +110,14 @@ def test_pair_in_two_results(case):
     case.expect_violation("P1", case.first.pairs[0])
 
 
+def test_route_that_ends_at_another_processor(case):
+    first, second = case.first.processors
+    case.change_result(
+        case.first, processors=(first, next(index for index in range(3) if index not in (first, second)))
+    )
+    case.expect_violation("answer", f"operation {case.first.operation} ")
+
+
 def test_half_measured_twice(case):
     case.events.append(case.find_event(MeasurementTrace, case.first.pairs[0]))
     case.expect_violation("P1", case.first.pairs[0])

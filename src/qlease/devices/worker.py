@@ -14,6 +14,7 @@ from qlease.devices.clock import NetworkClock
 from qlease.devices.herald_copier import HeraldCopier
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel.compilation import compile_kernels
+from qlease.devices.kernel.plan_check import describe_plan_defect
 from qlease.devices.kernel.scheduler import Scheduler
 from qlease.devices.kernel.tables import NEVER_NS
 from qlease.devices.messages import BackbonePart, ChannelMessage, Frame, LinkShares, RunReady, SchedulePart
@@ -316,6 +317,10 @@ class Worker:
     def _start_run(self, plan: RunPlan, lease: Lease, session: ShardSession, earliest_ns: int) -> None:
         host = self._host
         session.missing_runs.remove(plan.run)
+        if defect := describe_plan_defect(host.testbed, plan):
+            logger.error("%s rejects the plan of program %s: %s", self._environment.name, plan.program_id, defect)
+            self._request_rollback(session, plan.run)
+            return
         run = host.runs[plan.run] = Run(self._layout, plan, lease, session)
         if self._controller:
             self._controller.add_run(plan)
@@ -329,8 +334,11 @@ class Worker:
     def _fault_run(self, run: Run) -> None:
         if run.is_active:
             self._stop_run(run)
-            run.session.report.faulted_runs.append(run.number)
-            self._faulted_sessions[run.session] = None
+            self._request_rollback(run.session, run.number)
+
+    def _request_rollback(self, session: ShardSession, run: int) -> None:
+        session.report.faulted_runs.append(run)
+        self._faulted_sessions[session] = None
 
     def _stop_run(self, run: Run) -> None:
         run.is_active = False

@@ -11,11 +11,17 @@ from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed, TestbedSpec, build_grid_links
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
-from qlease.verify.simulation.scenario import FIRST_CLAIM_PROTOCOL_SEED, FIRST_PURIFYING_SEED, run_seed
+from qlease.verify.simulation.scenario import (
+    FIRST_CLAIM_PROTOCOL_SEED,
+    FIRST_PURIFYING_SEED,
+    FIRST_REGIONAL_SEED,
+    run_seed,
+)
 from tests.devices.harness import PROTOCOLS, submit_pinned_programs
 
 SEEDS = [(0, False), (1, True), *((FIRST_CLAIM_PROTOCOL_SEED + offset, False) for offset in range(4))]
 SEEDS += [(FIRST_PURIFYING_SEED + offset, False) for offset in (1, 8)]
+SEEDS += [(FIRST_REGIONAL_SEED + offset, False) for offset in (0, 1, FIRST_PURIFYING_SEED, FIRST_PURIFYING_SEED + 1)]
 PRINT_FINGERPRINT = """
 import logging
 import numpy as np

@@ -9,6 +9,7 @@ from qlease.catalog.controllers.shards import ShardFollower
 from qlease.catalog.controllers.timeouts import TimeoutMonitor
 from qlease.catalog.state.entry import CatalogEntry
 from qlease.model.errors import QleaseError
+from qlease.model.placement_check import describe_placement_defect
 from qlease.model.program import Placement
 from qlease.model.time_units import MICROSECOND, SECOND
 from qlease.protocol.catalog_api import ADMISSION_LAPSE_S, User
@@ -204,14 +205,19 @@ class ProgramReconciler(abc.ABC):
         program = ScheduledProgram(record.program_id, record.user, record.demand, record.admitted_at_s)
         program.delay_allowance_ns, program.renewed_at_s = record.delay_allowance_ns, self.read_time_s()
         state = State.SUSPENDED if record.version else State.QUEUED
-        if (placement := self._get_held_placement(record)) is not None:
+        placement, version = self._get_held_placement(record), record.version
+        if defect := describe_placement_defect(record.demand, placement):
+            # The next version keeps the record from reaching the shard, until the program has a new placement.
+            _logger.error("discarding the placement of program %s: %s", program.id, defect)
+            version += 1
+        elif placement is not None:
             program.plan = yield from measure_placement(self.dispatcher.network, record.demand, placement)
             state = State.RUNNING
         self.dispatcher.add_program(program, state)
         self.dispatcher.quota_gate.add_program(program)
         if self._layout.former_shard_counts:
             self._former_owners[program.id] = record.get_shard(self._layout)
-        self._track_program(program.id, record.version)
+        self._track_program(program.id, version)
 
     def _locate_programs(self, shard: ShardFollower) -> None:
         """A program that is submitted while shards are added can be created by either owner of its ID."""

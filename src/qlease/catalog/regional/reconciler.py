@@ -26,6 +26,7 @@ from qlease.catalog.state.regions import (
     UpdateRecord,
 )
 from qlease.model.errors import ProgramRefusedError, QleaseError, build_error
+from qlease.model.placement_check import describe_placement_defect
 from qlease.model.program import Placement
 from qlease.protocol.catalog_api import User
 from qlease.protocol.layout import Layout
@@ -269,8 +270,10 @@ class RegionalReconciler(ProgramReconciler):
         if not record.is_adopted:
             self.dispatcher.quota_gate.remove_program(program)
 
-    def _measure_reserved_plan(self, record: CatalogEntry) -> Plan:
+    def _measure_reserved_plan(self, record: CatalogEntry) -> Plan | None:
         assert record.reserved_placement is not None
+        if describe_placement_defect(record.demand, record.reserved_placement):
+            return None
         return run_steps(measure_placement(self.dispatcher.network, record.demand, record.reserved_placement))
 
     def _decide_provisional(self, record: CatalogEntry) -> None:

@@ -97,7 +97,7 @@ class LeaseService:
         self._environment = environment
         self._replica = replica
         self._state = state
-        self._plans = PlanBuilder(state)
+        self._plans = PlanBuilder(state, replica.propose)
         self._contacts: dict[int, _Contact] = {}
         self._programs_by_worker: dict[int, list[Program]] = {}
         self._ticked_ns = environment.read_clock()
@@ -113,6 +113,8 @@ class LeaseService:
         self._term = LeaderTerm(replica.applied_index, replica.read_log_time())
         self.recovery = HeraldRecovery(environment, state, heralds, replica, self._term)
         state.changed_workers.update(worker for program in state.programs.values() for worker in program.workers)
+        for program in list(state.programs.values()):
+            self._plans.fail_if_misplaced(program)
 
     def _load_layout(self) -> None:
         state = self._state

@@ -1,13 +1,17 @@
 """What a grant says about one run: the lease with its priority on links, and the plan that starts the run."""
 
 import math
+from collections.abc import Callable
 
 from qlease.ledger.leader.resumption import StartingPoint
+from qlease.ledger.state.commands import encode_command
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.state.program import Program
 from qlease.model.frame import choose_tracking_part
+from qlease.model.placement_check import describe_placement_defect, format_placement_error
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND
+from qlease.protocol.ledger_api import FailProgram
 from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns
 from qlease.protocol.program_codec import FIRST_PART_SECTION, FRAME_SECTION, has_frame
 from qlease.protocol.reports import Lease, PartPlan, RunPlan
@@ -52,10 +56,15 @@ def _compute_deadline_lead_ns(program: Program, log_time_ns: int, testbed: Testb
 
 
 class PlanBuilder:
-    """Finds each run's `StartingPoint` in chunks, so that a large program does not stall the leader."""
+    """Finds each run's `StartingPoint` in chunks, so that a large program does not stall the leader.
 
-    def __init__(self, state: LedgerState) -> None:
+    Protocol version 9 commits any placement. One that does not fit gets no plan, and `propose` fails its program.
+    """
+
+    def __init__(self, state: LedgerState, propose: Callable[[bytes], object]) -> None:
         self._state = state
+        self._propose = propose
+        self._failing_runs: set[int | None] = set()
         self._starting_points: dict[int, StartingPoint] = {}
         self._unprepared_runs: list[tuple[int, Program]] = []
 
@@ -66,14 +75,26 @@ class PlanBuilder:
     def remove_ended_runs(self) -> None:
         live_runs = self._state.live_runs
         self._starting_points = {run: point for run, point in self._starting_points.items() if run in live_runs}
+        self._failing_runs &= live_runs.keys()
 
     def prepare_run(self, program: Program, run: int) -> bool:
         """Return whether `build_plan` can be called for `run`. If not, `scan_chunk` continues the preparation."""
         if run not in self._starting_points:
+            if run in self._failing_runs or self.fail_if_misplaced(program):
+                return False
             self._starting_points[run] = StartingPoint(program.record, program.progress)
             if not self._starting_points[run].is_complete:
                 self._unprepared_runs.append((run, program))
         return self._starting_points[run].is_complete
+
+    def fail_if_misplaced(self, program: Program) -> bool:
+        record = program.record
+        if record.finished_us is not None:
+            return False
+        if defect := describe_placement_defect(program.compiled.demand, record.placement):
+            self._failing_runs.add(record.run)
+            self._propose(encode_command(FailProgram(record.program_id, format_placement_error(defect))))
+        return defect is not None
 
     def scan_chunk(self) -> None:
         """Scan one more chunk for the oldest incomplete `StartingPoint`, and grant its run after the last chunk."""

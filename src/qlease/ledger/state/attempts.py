@@ -160,6 +160,11 @@ class AttemptTable:
         correct_end_times(rows, boundaries[:-1], firsts, lasts, self._get_lifetimes_us(rows["run"][firsts]))
         return Attempts(rows["run"][firsts] << NUMBER_BITS | rows["key"][firsts] >> ATTEMPT_BITS, firsts, lasts)
 
+    def list_route_links(self, attempts: Attempts) -> tuple[Table, Table]:
+        """Return the hop count of each of `attempts`, and the links of all their hops."""
+        hop_counts = attempts.lasts - attempts.firsts >> 1
+        return hop_counts, self._rows["link"][expand_ranges(attempts.firsts + 1, hop_counts, step=2)]
+
     def compute_times(self, attempts: Attempts) -> tuple[Table, Table]:
         """Return the finish times in microseconds, and the executed times in nanoseconds."""
         return self._take_later("time_us", attempts), self._take_later("measured_ns", attempts)

@@ -152,18 +152,18 @@ class Frontier:
         programs = [all_programs[slot] for slot in slots[firsts].tolist()]
         states = [progress.states for progress in programs]
         start_columns, step_columns = zip(*(progress.predecessor_columns for progress in programs), strict=True)
-        is_repeated = _gather_values(states, numbers, firsts) != 0
+        is_repeated = gather_values(states, numbers, firsts) != 0
         operations = (numbers % self._operation_counts[slots]).repeat(2)
         operations[1::2] += 1
-        starts, ends = _gather_values(start_columns, operations, 2 * firsts).astype(np.int64).reshape(-1, 2).T
+        starts, ends = gather_values(start_columns, operations, 2 * firsts).astype(np.int64).reshape(-1, 2).T
         edge_counts = ends - starts
         targets = np.arange(len(ids)).repeat(edge_counts)
-        steps = _gather_values(step_columns, expand_ranges(starts, edge_counts), targets.searchsorted(firsts))
+        steps = gather_values(step_columns, expand_ranges(starts, edge_counts), targets.searchsorted(firsts))
         # The edges into the first execution wrap around from one that does not exist.
         has_source = steps <= numbers[targets]
         targets = targets[has_source]
         source_ids = ids[targets] - steps[has_source]
-        source_states = _gather_values(states, source_ids & NUMBER_MASK, targets.searchsorted(firsts))
+        source_states = gather_values(states, source_ids & NUMBER_MASK, targets.searchsorted(firsts))
         sources, is_inner = find_values(ids, source_ids)
         is_inner &= source_states == 0
         source_times_us = np.where(source_states == 0, _INFINITY, source_states >> FINISH_TIME_SHIFT)
@@ -173,7 +173,7 @@ class Frontier:
         return times_us, is_repeated
 
 
-def _gather_values(columns: Iterable[NDArray[Any]], indices: Table, firsts: Table) -> NDArray[Any]:
+def gather_values(columns: Iterable[NDArray[Any]], indices: Table, firsts: Table) -> NDArray[Any]:
     """Return the values at `indices`, of which those from each of `firsts` on refer to the next of `columns`."""
     starts = firsts.tolist()
     ranges = zip(columns, starts, [*starts[1:], len(indices)], strict=True)

@@ -69,6 +69,13 @@ class History:
         hops = self._read_hops(len(self._tail.hops) // HOP_ROW.size, False)
         return self._add_log_fidelities(read_columns(self._tail.remotes, REMOTE_ROW), hops)
 
+    def list_qubit_processors(self) -> list[int]:
+        """Release 0.7.0 could commit a placement with too few processors. Each other part gets a negative number."""
+        if not (processors := self._record.processors):
+            return []
+        missing_count = len(self._program.demand.qubit_counts) - len(processors)
+        return list(map((*processors, *range(-missing_count, 0)).__getitem__, self._program.parts))
+
     def add_results(self, results: bytes, remotes: bytes, hops: bytes, pairs: bytes) -> None:
         """Append results, and the pairs that they consume."""
         record, tail = self._record, self._tail
@@ -223,7 +230,7 @@ class History:
             format_version=RESULT_FORMAT_VERSION,
             epoch=record.epoch - (record.run is None and count > 0),
             coherence_ns=self._coherence_ns,
-            qubit_processors=list(map(record.processors.__getitem__, self._program.parts)) if record.processors else [],
+            qubit_processors=self.list_qubit_processors(),
             # The first call of `np.unique` would import `numpy.ma`, which stalls a new leader for 60 ms.
             condition_clbits={
                 index: pack_condition_bits(view_condition_bits(circuit, index))
@@ -296,7 +303,8 @@ class History:
         executed_times_ns = tables.executed_times_ns
         first = executed_times_ns.argmin()
         operation, start_ns = int(tables.results[0, first]) % circuit.operation_count, int(executed_times_ns[first])
-        spec = self.testbed.processors[processors[self._program.parts[view_int32(circuit.first_qubits)[operation]]]]
+        part = self._program.parts[view_int32(circuit.first_qubits)[operation]]
+        spec = self.testbed.processors[processors[min(part, len(processors) - 1)]]
         is_measurement = circuit.gates[operation] in (Gate.MEASURE, Gate.RESET)
         duration_ns = spec.measurement_duration_ns if is_measurement else spec.gate_duration_ns
         delays = np.frombuffer(self._program.graph.leading_delays, np.int64).reshape(-1, 2)
@@ -308,10 +316,12 @@ class History:
         tail.physical_range_ns = min(start_ns, earlier_start_ns), max(end_ns, earlier_end_ns)
 
     def _describe_links(self, links: Table) -> Links:
+        """A pair on a link that does not exist is never consumed, but its row is stored."""
         specs = self.testbed.links
+        counts = np.bincount(links.clip(-1, len(specs)) + 1)[1 : len(specs) + 1]
         return {
             link: (*specs[link].ends, self._noise.initial_fidelity or specs[link].initial_fidelity)
-            for link in np.flatnonzero(np.bincount(links)).tolist()
+            for link in np.flatnonzero(counts).tolist()
         }
 
 

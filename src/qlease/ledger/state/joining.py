@@ -14,6 +14,7 @@ from qlease.ledger.state.layouts import ShardLayouts
 from qlease.ledger.state.program import Program
 from qlease.ledger.state.progress import encode_states
 from qlease.ledger.state.records import JoinRecord
+from qlease.ledger.state.validation import ReportValidator
 from qlease.ledger.tables import (
     HOP_ROW,
     PAIR_ROW,
@@ -34,7 +35,10 @@ CommitOrder = Callable[[Table], Table]
 
 
 class ReportJoiner:
-    """`runs` maps every run of a program in memory to that program, and `live_runs` the unrevoked ones."""
+    """`runs` maps every run of a program in memory to that program, and `live_runs` the unrevoked ones.
+
+    A join commits nothing of a run with an invalid report. It adds the reason to `defects`, which the caller empties.
+    """
 
     def __init__(self, record: JoinRecord, layouts: ShardLayouts) -> None:
         self._layouts = layouts
@@ -43,6 +47,8 @@ class ReportJoiner:
         self.attempts = AttemptTable(record, layouts.get_view(1).testbed)
         self.runs: dict[int, Program] = {}
         self.live_runs: dict[int, Program] = {}
+        self.defects: dict[int, str] = {}
+        self._validator = ReportValidator(layouts, self.attempts, self.live_runs)
 
     @property
     def has_reports(self) -> bool:
@@ -62,6 +68,7 @@ class ReportJoiner:
     def remove_run(self, run: int) -> None:
         del self.live_runs[run]
         self._frontier.remove_run(run)
+        self._validator.remove_run(run)
 
     def add_report(self, report: PackedReport) -> None:
         self._record.faulted_runs += report.faulted_runs
@@ -97,9 +104,15 @@ class ReportJoiner:
         if not (len(complete.firsts) or self._record.local_groups):
             return []
         local_ids, local_times_ns = self._take_local_operations()
+        ids = np.concatenate((complete.operation_ids, local_ids))
+        if defects := self._validator.find_defects(frontier.live_runs, complete, ids):
+            self.defects |= defects
+            is_valid = ~np.isin(ids >> NUMBER_BITS, list(defects))
+            local_times_ns = local_times_ns[is_valid[len(complete.firsts) :]]
+            ids, complete = ids[is_valid], complete.select(is_valid[: len(complete.firsts)])
         finish_times_us, executed_times_ns = table.compute_times(complete)
         is_first, commits = frontier.commit_operations(
-            np.concatenate((complete.operation_ids, local_ids)),
+            ids,
             np.concatenate((finish_times_us, local_times_ns // 1000)),
             np.concatenate((executed_times_ns, local_times_ns)),
         )

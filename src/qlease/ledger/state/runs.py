@@ -19,10 +19,12 @@ from qlease.ledger.state.layouts import ShardLayouts
 from qlease.ledger.state.program import Program
 from qlease.ledger.state.program_registry import ProgramRegistry
 from qlease.ledger.state.records import ShardRecord, WorkerRecord
+from qlease.model.placement_check import describe_placement_defect, format_placement_error
 from qlease.model.program import ProgramState
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.ledger_api import PlaceProgram
 from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_deadline_window, compute_lease_window
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 
 SWEEP_INTERVAL_NS = 25 * MILLISECOND
 # A leader sweeps every `MAX_REPORT_INTERVAL_NS` while it holds a program, so a gap of this length is an outage.
@@ -131,6 +133,9 @@ class RunController:
             is_backdating = not self._record.has_herald_numbers
             for program in self._joiner.join_reports(self._record.time_us, reorder, is_format2, is_backdating):
                 self._record_commits(program, self._record.time_us)
+        while self._joiner.defects:
+            run, reason = self._joiner.defects.popitem()
+            self.finish_program(self._live_runs[run], "failed", reason)
         faulted_runs = self._record.joining.faulted_runs
         for run in faulted_runs:
             if run in self._live_runs:
@@ -138,8 +143,13 @@ class RunController:
         faulted_runs.clear()
 
     def place_program(self, program: Program, command: PlaceProgram) -> None:
+        """Under protocol version 9, it is the leader that fails a program whose placement does not fit."""
         record = program.record
         if program.is_executing and command.version > record.placement_version:
+            is_checked = self._layouts.get_device_view().layout.protocol_version >= RELEASE_0_8_VERSION
+            if is_checked and (defect := describe_placement_defect(program.compiled.demand, command.placement)):
+                self.finish_program(program, "failed", format_placement_error(defect))
+                return
             record.placement_version, record.delay_allowance_ns = command.version, command.delay_allowance_ns
             if command.placement != record.placement:
                 record.rollback_count += record.run is not None

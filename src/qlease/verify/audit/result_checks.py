@@ -93,7 +93,7 @@ def _check_dependencies(program: StoredProgram, sequences: NDArray[np.int64]) ->
 
 
 def check_operations(program: StoredProgram) -> Iterator[Violation]:
-    """Check that each line describes its operation, and that exactly the operations across parts used pairs."""
+    """Check that each line describes its operation, and that exactly those across parts used pairs, between them."""
     circuit, parts = program.circuit, program.parts
     operands = zip(view_int32(circuit.first_qubits).tolist(), view_int32(circuit.second_qubits).tolist(), strict=True)
     expected_lines = {
@@ -104,6 +104,9 @@ def check_operations(program: StoredProgram) -> Iterator[Violation]:
         actual = (result.name, result.qubits, bool(result.pairs))
         if actual != (expected := expected_lines.get(result.operation)):
             message = f"(name, qubits, is_remote) is {actual}, but the circuit gives {expected}"
+            yield Violation("answer", program.name_operation(result.execution, result.operation), message)
+        elif result.route and (result.route[0], result.route[-1]) != result.processors:
+            message = f"its pairs {result.pairs} do not join its processors {result.processors}"
             yield Violation("answer", program.name_operation(result.execution, result.operation), message)
 
 

@@ -1,0 +1,102 @@
+"""A batch of different circuits is admitted by all of them, whatever their order."""
+
+import pytest
+from msgspec.structs import replace
+
+from qlease.model.errors import OverloadedError, ProgramRefusedError
+from qlease.model.placement_check import describe_placement_defect
+from qlease.model.testbed import TestbedSpec, build_grid_links
+from qlease.model.time_units import SECOND
+from qlease.scheduler.performance.network import Network
+from tests.scheduler.demands import build_demand, list_chain_edges
+from tests.scheduler.test_admission import SMALL, Scheduler
+from tests.scheduler.test_batch_admission import admit_demands
+
+TINY = build_demand(remote_count=1, qubit_count=1)
+FULL = TestbedSpec(processor_count=4, links=build_grid_links(2, 2), data_qubits=12)
+
+
+def set_deadline(deadline_s, *demands):
+    return [replace(demand, deadline_s=deadline_s) for demand in demands]
+
+
+def run_all_programs(scheduler):
+    while running := scheduler.table.list_running():
+        for program in running:
+            assert describe_placement_defect(program.demand, program.plan.placement) is None
+        scheduler.finish_programs(*running)
+    assert not scheduler.table.programs
+
+
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(
+    ("demands", "message"),
+    [
+        (set_deadline(3.0, TINY, build_demand(remote_count=8000)), "deadline_s = 3 cannot be met"),
+        (set_deadline(4.0, TINY, replace(TINY, local_path_ns=12 * SECOND)), "deadline_s = 4 cannot be met"),
+        (set_deadline(5.0, TINY, replace(TINY, sampling_cost_s=10.0)), "reserved for sampling"),
+        (set_deadline(1000.0, TINY, replace(TINY, local_path_ns=1, qubit_counts=(1,) * 99)), "needs 99 processors"),
+        ([TINY, build_demand(qubit_count=9999)], "9999 data qubits"),
+    ],
+    ids=["pairs", "delay", "sampling", "processors", "no deadline"],
+)
+def test_one_infeasible_circuit_refuses_the_batch_for_good(demands, message, step):
+    scheduler = Scheduler(SMALL)
+    with pytest.raises(ProgramRefusedError, match=message) as caught:
+        admit_demands(scheduler, "ada", demands[::step])
+    assert caught.value.http_status == 422 and not scheduler.table.programs
+    assert caught.value.message.startswith("sources[1]: ") == (step == 1)
+
+
+def test_circuits_that_each_fit_but_not_in_succession_are_refused():
+    long = replace(build_demand(list_chain_edges(4), remote_count=3), local_path_ns=3 * SECOND)
+    demands = set_deadline(12.0, TINY, long, replace(long, local_path_ns=4 * SECOND), replace(long, remote_depth=1))
+    with pytest.raises(ProgramRefusedError, match="the 4 programs of the batch need"):
+        admit_demands(Scheduler(FULL), "ada", demands)
+    admit_demands(Scheduler(FULL), "ada", demands[:2])
+
+
+def test_many_small_circuits_do_not_count_as_copies_of_a_large_one():
+    scheduler = Scheduler(FULL)
+    long = replace(build_demand(list_chain_edges(4), remote_count=3), local_path_ns=5 * SECOND)
+    admit_demands(scheduler, "ada", set_deadline(20.0, long, *[TINY] * 30))
+    run_all_programs(scheduler)
+
+
+@pytest.mark.parametrize("pinned", [None, (0, 1, 3, 2)])
+def test_successor_on_the_same_data_qubits_has_its_own_routes(pinned):
+    scheduler, graphs = Scheduler(FULL), [[(0, 1), (0, 3)], [(0, 1), (1, 2)], [(0, 1), (1, 2), (2, 3)], [(2, 3)]]
+    demands = [build_demand(edges, remote_count=30, qubit_count=(12,) * 4, pinned=pinned) for edges in graphs]
+    programs = admit_demands(scheduler, "ada", set_deadline(30.0, *demands))
+    assert set(programs[0].sequence) == set(programs)
+    run_all_programs(scheduler)
+
+
+def test_later_deadline_cannot_take_the_data_qubits_of_a_successor():
+    scheduler, wide = Scheduler(FULL, max_running_programs=2), build_demand(list_chain_edges(4), remote_count=3)
+    admit_demands(scheduler, "ada", set_deadline(60.0, replace(TINY, local_path_ns=SECOND), wide))
+    with pytest.raises(OverloadedError, match="beside the programs with deadlines"):
+        admit_demands(scheduler, "bob", set_deadline(50.0, TINY))
+
+
+def test_successor_is_planned_again_when_its_processor_fails():
+    scheduler = Scheduler(SMALL, max_running_programs=1)
+    first, second = admit_demands(scheduler, "ada", set_deadline(60.0, TINY, build_demand(list_chain_edges(4))))
+    failed = min(set(second.sequence_plan.placement.processors) - first.plan.placement.collect_processors())
+    scheduler.dispatcher.set_network(Network(scheduler.network.model, {failed}), scheduler.time_s)
+    scheduler.finish_programs(first)
+    assert second.is_running and failed not in second.plan.placement.collect_processors()
+
+
+def test_small_first_circuit_does_not_hide_a_long_reservation():
+    scheduler = Scheduler(FULL)
+    long = replace(build_demand(list_chain_edges(4), remote_count=3), local_path_ns=900 * SECOND)
+    with pytest.raises(ProgramRefusedError, match=r"would reserve .* of the testbed"):
+        admit_demands(scheduler, "ada", set_deadline(1900.0, TINY, long))
+
+
+def test_program_table_rejects_the_plan_of_another_demand():
+    scheduler = Scheduler(SMALL, max_running_programs=1)
+    first, second = admit_demands(scheduler, "ada", [TINY, build_demand(list_chain_edges(3))])
+    with pytest.raises(AssertionError, match="another demand's plan"):
+        scheduler.table.set_plan(second, first.plan)
