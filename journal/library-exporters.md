@@ -1,5 +1,7 @@
 # Circuits of PennyLane, Cirq and pytket
 
+This was the design up to 0.7.0. [Checked exports](checked-library-exports.md) replaced it.
+
 The plan was one call of each library's exporter. Reading their sources showed cases in which that gives wrong counts without an error.
 
 | Exporter | Problem | Remedy |

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from qlease.client.bindings_file import read_bindings_file
-from qlease.client.libraries.conversion import find_converter
+from qlease.client.libraries.conversion import find_converter, name_inputs
 from qlease.client.sources import load_source
 from qlease.model.errors import InvalidInputError
 
@@ -28,18 +28,25 @@ def load_bindings(circuit: Any, bindings: Any, executions: int = 1) -> tuple[str
         if is_file:
             bindings = read_bindings_file(Path(bindings), {parameter.name for parameter in circuit.parameters})
         return export_with_bindings(order_registers(circuit), bindings, executions)
-    converter = find_converter(circuit)
-    source, input_names = converter.export_circuit(circuit) if converter else (load_source(circuit), None)
-    if is_file:
-        names = _INPUT_DECLARATION.findall(_COMMENT.sub(" ", source)) if input_names is None else input_names
+    if converter := find_converter(circuit):
+        names = converter.list_symbol_names(circuit)
+        columns = _load_columns(bindings, names)
+        _check_parameter_names(columns, names)
+        if len(lengths := set(map(len, columns.values()))) > 1 or 0 in lengths:
+            raise InvalidInputError(f"bindings must have value lists of one positive length, not {sorted(lengths)}")
+        input_names = name_inputs(names)
+        return converter.export_circuit(circuit, columns), {input_names[name]: columns[name] for name in columns}
+    source = load_source(circuit)
+    return source, _load_columns(bindings, _INPUT_DECLARATION.findall(_COMMENT.sub(" ", source)) if is_file else ())
+
+
+def _load_columns(bindings: Any, names: Collection[str]) -> Columns:
+    """`names` selects the columns of a file."""
+    if isinstance(bindings, str | os.PathLike):
         bindings = read_bindings_file(Path(bindings), set(names))
     if not hasattr(bindings, "items"):
         raise InvalidInputError(f"bindings must map the name of each input to its values, not {bindings!r:.60}")
-    columns = {str(name): _convert_column(str(name), values) for name, values in bindings.items()}
-    if input_names is None:
-        return source, columns
-    _check_parameter_names(columns, input_names)
-    return source, {input_names[name]: values for name, values in columns.items()}
+    return {str(name): _convert_column(str(name), values) for name, values in bindings.items()}
 
 
 def export_with_bindings(circuit: Any, bindings: Any, executions: int = 1) -> tuple[str, Columns]:

@@ -48,10 +48,9 @@ def load_source(circuit: CircuitInput, executions: int = 1) -> str:
     if isinstance(circuit, str):
         return circuit
     if converter := find_converter(circuit):
-        source, input_names = converter.export_circuit(circuit)
-        if input_names:
-            raise InvalidInputError(f"the symbol {min(input_names)!r} has no value; substitute it, or submit a batch")
-        return str(source)
+        if names := converter.list_symbol_names(circuit):
+            raise InvalidInputError(f"the symbol {min(names)!r} has no value; substitute it, or submit a batch")
+        return str(converter.export_circuit(circuit, {}))
     classes = list_base_classes(circuit)
     if ("qiskit", "QuantumCircuit") in classes:
         from qlease.client.qiskit.source import export_circuit, order_registers

@@ -11,6 +11,7 @@ sympy = pytest.importorskip("sympy")
 
 QUBITS = A, B, C = cirq.LineQubit.range(3)
 T, S = sympy.symbols("t θ")
+KEY, BODY = cirq.MeasurementKey("k"), cirq.FrozenCircuit(cirq.X(A), cirq.measure(A, key="k"))
 
 
 def run_circuit(cluster, circuit, shots=SHOTS, **options):
@@ -40,6 +41,10 @@ def build_interference(*operations):
         cirq.MatrixGate(cirq.testing.random_unitary(8, random_state=1))(B, C, A),
         cirq.CircuitOperation(cirq.FrozenCircuit(cirq.CNOT(A, B) ** 0.2, cirq.T(B)), repetitions=3).with_tags("tag"),
         cirq.qft(*QUBITS),
+        cirq.rx(np.float32(0.7))(A),
+        cirq.MatrixGate(cirq.testing.random_unitary(4, random_state=1).astype(np.complex64), unitary_check_atol=1e-6)(
+            C, A
+        ),
     ],
     ids=lambda operation: str(operation)[:12],
 )
@@ -111,9 +116,30 @@ def test_wait_relaxes_each_of_its_qubits(cluster):
         ([cirq.measure_single_paulistring(cirq.X(A))], "only `cirq.measure`"),
         ([cirq.X(A).with_classical_controls("k")], "'k', which is not measured"),
         ([cirq.measure(A, key="k"), cirq.X(A).with_classical_controls(sympy.Symbol("k") > 0)], "neither a key"),
+        ([cirq.X(A).with_classical_controls("k"), cirq.measure(A, key="k")], "'k', which is not measured before"),
+        ([cirq.measure(A, key="k"), cirq.X(A).with_classical_controls(cirq.KeyCondition(KEY, -2))], r"k\[-2\]"),
+        ([cirq.CircuitOperation(BODY, repeat_until=cirq.KeyCondition(KEY))], "repeat_until=k; write the loop"),
+        ([cirq.CircuitOperation(BODY, repetitions=T)], "repetitions=t"),
+        ([cirq.CircuitOperation(BODY, repetitions=10**9)], "limit of 1,000,000 operations"),
+        ([cirq.measure(A, confusion_map={(0,): np.eye(2)})], "confusion_map"),
+        ([cirq.wait(A, millis=1).controlled_by(B)], "a wait takes no control"),
+        ([cirq.X(A) ** np.nan], r"X\*\*nan"),
         ([cirq.IdentityGate(qid_shape=(3,))(cirq.LineQid(0, 3))], "qudit"),
     ],
 )
 def test_unsupported_circuit_is_refused(cluster, operations, message):
     with pytest.raises(qlease.InvalidInputError, match=message):
         cluster.submit(cirq.Circuit(operations))
+
+
+@pytest.mark.parametrize(
+    ("operation", "message"),
+    [
+        (cirq.wait(A, millis=T), r"WaitGate\(t ms\).*the input 't' changes the structure"),
+        (cirq.X(A) ** (1 / (T - 6)), r"X\*\*.*the input 't' is not finite at point 6"),
+        (cirq.X(A) ** sympy.sinh(T), r"sinh\(t\) is not supported"),
+    ],
+)
+def test_refusal_of_a_point_has_the_names_of_the_gate_and_the_symbol(cluster, operation, message):
+    with pytest.raises(qlease.InvalidInputError, match=message):
+        cluster.submit_batch(cirq.Circuit(operation), {"t": range(100)})

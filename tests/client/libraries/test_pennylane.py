@@ -115,3 +115,30 @@ def test_options_reach_the_program_and_the_seed_repeats_it():
 def test_unsupported_circuit_is_refused(device, function, shots, message):
     with pytest.raises((qlease.InvalidInputError, qml.exceptions.DeviceError), match=message):
         qml.QNode(function, device, shots=shots)()
+
+
+def test_sum_in_one_basis_needs_one_program_without_two_qubit_gates(device):
+    energy = qml.X("b") @ qml.Z(0) + 2 * qml.Z(0) @ qml.Z("a")
+
+    @qml.qnode(device, shots=[40, 60])
+    def measure_energy():
+        qml.H("b")
+        qml.X("a")
+        return qml.var(energy), qml.counts(energy, all_outcomes=True), qml.expval(energy)
+
+    assert measure_energy() == tuple((0, {3: 0, 1: 0, -1: shots, -3: 0}, -1) for shots in (40, 60))
+    (program,) = device.programs
+    assert set(program.fetch_results(["name"])["name"]) == {"h", "x", "measure"}
+
+
+def test_refusal_is_an_error_of_qlease_and_of_pennylane(device):
+    def run_circuit():
+        qml.cond(qml.measure(0) & qml.measure("a"), qml.X)("b")
+        return qml.probs("b")
+
+    with pytest.raises(qlease.InvalidInputError, match=r"Conditional\(PauliX\).*deferred") as information:
+        qml.QNode(run_circuit, device, shots=10)()
+    assert isinstance(information.value, qml.exceptions.DeviceError)
+    with pytest.raises(qlease.InvalidInputError, match="not found on the device") as information:
+        qml.QNode(lambda: qml.probs(7), device, shots=10)()
+    assert isinstance(information.value, qml.exceptions.WireError)

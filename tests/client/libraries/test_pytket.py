@@ -82,3 +82,33 @@ def test_unsupported_circuit_is_refused(cluster):
     circuit.add_qubit(pytket.Qubit("grid", 0, 1))
     with pytest.raises(qlease.InvalidInputError, match="cannot export the pytket circuit"):
         cluster.submit(circuit)
+
+
+@pytest.mark.parametrize(
+    ("add_operation", "message"),
+    [
+        (lambda circuit: circuit.add_gate(pytket.OpType.Collapse, [0]), "Collapse"),
+        (lambda circuit: circuit.add_c_transform([1, 0], [0]), "ClassicalTransform"),
+        (lambda circuit: circuit.add_c_predicate([True, False, False, False], [0, 1], 2, "AND"), "ExplicitPredicate"),
+        (lambda circuit: circuit.get_rng_num(circuit.add_c_register("r", 32)), "RNGNum"),
+        (lambda circuit: circuit.add_bit(pytket.Bit("gap", 1)), "'gap' has a gap"),
+    ],
+)
+def test_unsupported_operation_is_refused_by_name(cluster, add_operation, message):
+    add_operation(circuit := pytket.Circuit(1, 3))
+    with pytest.raises(qlease.InvalidInputError, match=message):
+        cluster.submit(circuit)
+
+
+def test_barrier_may_include_bits(cluster):
+    circuit = pytket.Circuit(2, 2).X(0).Measure(0, 0).add_barrier([0, 1], [0, 1])
+    circuit.X(1, condition=pytket.circuit.reg_eq(circuit.get_c_register("c"), 1)).Measure(1, 1)
+    assert cluster.submit(circuit, shots=5, ideal=True).result().counts == {"11": 5}
+
+
+def test_partition_follows_qubits_whose_indices_have_gaps(cluster):
+    circuit, (first, second) = pytket.Circuit(), (pytket.Qubit("node", index) for index in (2, 5))
+    circuit.add_qubit(second)
+    circuit.add_qubit(first)
+    results = cluster.submit(circuit.CX(first, second), partition=[3, 0], pinned=True).fetch_record().results
+    assert results["processors"].map(list).tolist() == [[3, 0]]

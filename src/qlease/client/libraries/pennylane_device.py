@@ -1,22 +1,25 @@
-"""The PennyLane device `qlease.qubit`, which exports each tape with `pennylane.to_openqasm`."""
+"""The PennyLane device `qlease.qubit`."""
 
 import os
 import warnings
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any, Self, Unpack
 
 import msgspec
 import numpy as np
 import pennylane as qml
-from pennylane.devices import Device, ExecutionConfig, preprocess
+from pennylane.devices import Device, ExecutionConfig, default_qubit, preprocess
 from pennylane.devices.modifiers import simulator_tracking, single_tape_support
-from pennylane.io.to_openqasm import OPENQASM_GATES
-from pennylane.measurements import SampleMeasurement
-from pennylane.ops import Conditional, MidMeasure
+from pennylane.exceptions import DeviceError, WireError
+from pennylane.ops import MidMeasure
 from pennylane.tape import QuantumScript
+from pennylane.wires import Wires
 
 from qlease.client.handles import ProgramHandle, Runner
-from qlease.client.libraries.conversion import expand_counts
+from qlease.client.libraries.conversion import convert_library_errors, expand_counts
+from qlease.client.libraries.pennylane_export import DEFERRAL_ADVICE, export_operations
+from qlease.client.libraries.pennylane_measurements import compute_result, list_basis_rotations, split_measurements
 from qlease.client.qiskit.backend import QleaseBackend
 from qlease.client.submission_group import SubmissionGroup
 from qlease.client.submissions import SubmissionOptions, build_submission
@@ -24,7 +27,13 @@ from qlease.model.errors import InvalidInputError, QleaseError
 from qlease.model.program import Submission
 from qlease.model.testbed import TestbedSpec
 
-_DEFERRAL_ADVICE = 'the QNode\'s `mcm_method="deferred"` replaces measurements by gates on further wires'
+
+class UnsupportedTapeError(InvalidInputError, DeviceError):  # type: ignore[misc]
+    """A refusal that the handlers of both qlease and PennyLane catch."""
+
+
+class InvalidWireError(InvalidInputError, WireError):  # type: ignore[misc]
+    """A tape uses a wire that the device lacks."""
 
 
 @simulator_tracking
@@ -67,28 +76,16 @@ class QleaseDevice(Device):  # type: ignore[misc]
         self._backend.close()
 
     def preprocess_transforms(self, execution_config: ExecutionConfig | None = None) -> Any:
+        is_deferred = execution_config is not None and execution_config.mcm_config.mcm_method == "deferred"
         pipeline = qml.CompilePipeline()
-        pipeline.add_transform(preprocess.no_analytic, name=self.name)
-        if execution_config is not None and execution_config.mcm_config.mcm_method == "deferred":
-            pipeline.add_transform(qml.defer_measurements, allow_postselect=False)
-        pipeline.add_transform(preprocess.validate_device_wires, self.wires, name=self.name)
-        pipeline.add_transform(
-            preprocess.validate_measurements,
-            sample_measurements=lambda measurement: isinstance(measurement, SampleMeasurement),
-            name=self.name,
-        )
-        pipeline.add_transform(qml.transforms.broadcast_expand)
-        pipeline.add_transform(qml.transforms.split_non_commuting)
-        pipeline.add_transform(
-            preprocess.decompose, stopping_condition=_is_exported, skip_initial_state_prep=False, name=self.name
-        )
+        pipeline.add_transform(_prepare_tape, wires=self.wires, is_deferred=is_deferred)
         return pipeline
 
     def execute(self, circuits: Sequence[QuantumScript], execution_config: ExecutionConfig | None = None) -> Any:
         """Run the tapes side by side. An error or an interrupt cancels them all."""
         submissions = [
             build_submission(
-                msgspec.structs.replace(self._template, source=_export_tape(tape, self.wires or tape.wires)),
+                msgspec.structs.replace(self._template, source=self._export_tape(tape)),
                 shots=tape.shots.total_shots,
                 seed=self._draw_seed(),
             )
@@ -106,57 +103,71 @@ class QleaseDevice(Device):  # type: ignore[misc]
     def _draw_seed(self) -> int:
         return int(self._generator.integers(2**48))
 
+    def _list_wires(self, tape: QuantumScript) -> Wires:
+        """A program has at least one qubit."""
+        return self.wires or tape.wires or Wires(0)
+
+    def _export_tape(self, tape: QuantumScript) -> str:
+        with _convert_tape_errors():
+            operations = [*tape.operations, *list_basis_rotations(tape.measurements)]
+            return export_operations(operations, self._list_wires(tape), can_add_wires=self.wires is None)
+
     def _build_result(self, tape: QuantumScript, program: ProgramHandle) -> Any:
-        status, wires = program.result(), self.wires or tape.wires
+        status, wires = program.result(), self._list_wires(tape)
         if not status.counts:
             raise QleaseError(f"program {status.id} completed without counts: {status.sampling_note}")
         if status.sampling_note:
             warnings.warn(f"program {status.id}: {status.sampling_note}", stacklevel=2)
         samples = expand_counts(status.counts, self._draw_seed())[:, : len(wires)].astype(np.int64)
         results = [
-            tuple(measurement.process_samples(samples[start:stop], wires) for measurement in tape.measurements)
+            tuple(compute_result(measurement, samples[start:stop], wires) for measurement in tape.measurements)
             for start, stop in tape.shots.bins()
         ]
         values = tuple(result[0] if len(result) == 1 else result for result in results)
         return values if tape.shots.has_partitioned_shots else values[0]
 
 
-def _is_exported(operation: Any) -> bool:
-    if isinstance(operation, Conditional):
-        return _is_exported(operation.base)
-    return isinstance(operation, MidMeasure) or operation.name in OPENQASM_GATES
-
-
-def _export_tape(tape: QuantumScript, wires: Any) -> str:
-    if any(measurement.mv is not None for measurement in tape.measurements):
-        raise InvalidInputError(f"statistics of mid-circuit measurements are not supported; {_DEFERRAL_ADVICE}")
-    # The exporter writes one `id` for several wires, and ignores a postselection of 0.
-    operations = [operation for operation in tape.operations if not isinstance(operation, qml.Identity)]
-    if any(isinstance(operation, MidMeasure) and operation.postselect is not None for operation in operations):
-        raise InvalidInputError("postselection is not supported")
-    rotated = QuantumScript([*operations, *_list_basis_rotations(tape)], [qml.sample(wires=wires)])
+@contextmanager
+def _convert_tape_errors() -> Iterator[None]:
     try:
-        return str(qml.to_openqasm(rotated, wires=wires, rotations=False))
-    except NotImplementedError as error:
-        raise InvalidInputError(f"cannot export the tape: {str(error).rstrip('.')}; {_DEFERRAL_ADVICE}") from error
+        with convert_library_errors("the tape"):
+            yield
+    except InvalidInputError as error:
+        if isinstance(error.__cause__, WireError):
+            raise InvalidWireError(error.message) from error.__cause__
+        raise UnsupportedTapeError(error.message) from error.__cause__
 
 
-def _list_basis_rotations(tape: QuantumScript) -> list[Any]:
-    """Return the gates that diagonalize all measurements. The exporter would repeat those of a shared wire."""
-    rotations, wire_gates = [], dict[Any, list[Any]]()
-    for measurement in tape.measurements:
-        gates = measurement.diagonalizing_gates()
-        rotations += [gate for gate in gates if not wire_gates.keys() & set(gate.wires)]
-        for wire in _list_measured_wires(measurement):
-            own_gates = [gate for gate in gates if wire in gate.wires]
-            if wire_gates.setdefault(wire, own_gates) != own_gates:
-                raise InvalidInputError(
-                    f"{measurement} needs another basis on wire {wire!r} than an earlier measurement"
-                )
-    return rotations
+@qml.transform  # type: ignore[untyped-decorator]
+def _prepare_tape(tape: QuantumScript, wires: Wires | None, is_deferred: bool) -> Any:
+    """Return one tape for each program, and the function that joins their results."""
+    pipeline = qml.CompilePipeline()
+    pipeline.add_transform(preprocess.no_analytic, name=QleaseDevice.name)
+    pipeline.add_transform(preprocess.validate_measurements, name=QleaseDevice.name)
+    pipeline.add_transform(qml.transforms.convert_to_numpy_parameters)
+    if is_deferred:
+        pipeline.add_transform(qml.defer_measurements, allow_postselect=False)
+    pipeline.add_transform(preprocess.validate_device_wires, wires, name=QleaseDevice.name)
+    pipeline.add_transform(qml.transform(_list_default_wires))
+    pipeline.add_transform(qml.transforms.broadcast_expand)
+    pipeline.add_transform(qml.transform(split_measurements))
+    with _convert_tape_errors(), qml.QueuingManager.stop_recording():
+        measurements = [operation for operation in tape.operations if isinstance(operation, MidMeasure)]
+        if any(measurement.postselect is not None for measurement in measurements):
+            raise InvalidInputError("postselection is not supported")
+        # Deferral keeps the statistics of a measured bit, and maps them to the wire that holds it.
+        if measurements and not is_deferred and any(item.mv is not None for item in tape.measurements):
+            raise InvalidInputError(f"statistics of mid-circuit measurements are not supported; {DEFERRAL_ADVICE}")
+        tapes, join_results = pipeline([tape])
+    return tapes, lambda results: join_results(results)[0]
 
 
-def _list_measured_wires(measurement: Any) -> list[Any]:
-    """An identity in a Pauli word is diagonal in every basis."""
-    sentence = None if measurement.obs is None else measurement.obs.pauli_rep
-    return list(measurement.wires if sentence is None else sentence.wires)
+def _list_default_wires(tape: QuantumScript) -> Any:
+    """Give each measurement without wires all wires, in the order in which `default.qubit` has them."""
+    if any(item.obs is None and not item.wires for item in tape.measurements):
+        (simulated,), _ = preprocess.decompose(tape, default_qubit.stopping_condition, name=QleaseDevice.name)
+        indices = dict(zip(simulated.wires, simulated.map_to_standard_wires().wires, strict=True))
+        wires = Wires(sorted(indices, key=indices.__getitem__))
+        (listed,), _ = preprocess.validate_device_wires(QuantumScript([], tape.measurements), wires)
+        tape = tape.copy(measurements=listed.measurements)
+    return [tape], preprocess.null_postprocessing
