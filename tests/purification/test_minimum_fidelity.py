@@ -1,15 +1,21 @@
 """`min_pair_fidelity`: the choice of a route and its rounds, regeneration, and refusal."""
 
+import re
 from itertools import pairwise
 from statistics import fmean
 
 import pytest
 from msgspec.structs import replace
 
+from qlease.compiler.pipeline import compile_submission
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Submission
-from qlease.model.testbed import LinkOverride, ProgramNoise
+from qlease.model.settings import Settings
+from qlease.model.testbed import LinkOverride, ProgramNoise, Testbed
+from qlease.scheduler.performance.network import Network
+from qlease.scheduler.performance.route_model import RouteModel
 from qlease.scheduler.placement.load_aware import LoadAwarePolicy
+from qlease.scheduler.placement.planner import plan_on_idle_network
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.analysis.estimate_grid import estimate_program
 from tests.devices.harness import assert_testbed_is_idle
@@ -72,8 +78,12 @@ def test_route_with_better_links_is_taken_only_for_the_minimum():
     ("settings", "options", "message"),
     [
         ({}, {"min_pair_fidelity": 1}, "with purification_rounds = 2, the fidelity is at most 0.98"),
-        ({}, {"min_pair_fidelity": 0.97, "purification_rounds": 0}, "= 0, the fidelity is at most 0.9565"),
-        ({}, {"min_pair_fidelity": 0.9564, "purification_rounds": 0}, "is in time and has that fidelity with prob"),
+        ({}, {"min_pair_fidelity": 0.97, "purification_rounds": 0}, "= 0, the fidelity is at most 0.956"),
+        (
+            {},
+            {"min_pair_fidelity": 0.9564, "purification_rounds": 0},
+            "0.9564 is out of reach: with purification_rounds = 0",
+        ),
         ({}, {"min_pair_fidelity": 0.9, "cutoff_ms": 0.01}, "within cutoff_ms = 0.01 of the first"),
         ({"policy": "reserve-after-herald"}, {"min_pair_fidelity": 0.9}, "min_pair_fidelity is not available"),
     ],
@@ -81,6 +91,41 @@ def test_route_with_better_links_is_taken_only_for_the_minimum():
 def test_minimum_that_no_route_reaches_is_refused(settings, options, message):
     refusal = get_refusal(start_cluster(build_line(4), **settings), build_submission((0, 4), 1, 1, **options))
     assert type(refusal) is ProgramRefusedError and message in refusal.message
+
+
+@pytest.mark.parametrize(
+    ("hop_count", "fields", "width", "options"),
+    [
+        (1, {}, 1, {"purification_rounds": 0}),
+        (3, {"initial_fidelity": 0.9, "memory_coherence_ms": 100}, 1, {}),
+        (5, {}, 1, {}),
+        (4, {"memory_coherence_ms": 100}, 1, {"swapping": "sequential"}),
+        (3, {"memory_coherence_ms": 100, "swap_success_probability": 0.5}, 4, {}),
+        (3, {"memory_coherence_ms": 100}, 1, {"cutoff_ms": 2}),
+    ],
+)
+def test_stated_fidelity_is_the_highest_minimum_that_is_admitted(hop_count, fields, width, options):
+    testbed = Testbed(build_line(hop_count, **fields))
+    network = Network(RouteModel(testbed, Settings()))
+
+    def plan_minimum(minimum):
+        submission = build_submission((0, hop_count), width, 1, min_pair_fidelity=minimum, **options)
+        list(plan_on_idle_network(LoadAwarePolicy(), network, compile_submission(submission, testbed).demand))
+
+    with pytest.raises(ProgramRefusedError) as refusal:
+        plan_minimum(1)
+    stated = max(map(float, re.findall(r"at most (0\.\d+)", refusal.value.message)))
+    plan_minimum(stated)
+    with pytest.raises(ProgramRefusedError, match=f"at most {stated:.4f}"):
+        plan_minimum(stated + 0.0001)
+
+
+@pytest.mark.parametrize(("fidelity", "hop_count"), [(0.9, 1), (0.97, 1), (1, 1), (1, 3)])
+def test_minimum_equal_to_the_fidelity_without_decay_needs_no_purification(fidelity, hop_count):
+    cluster = start_cluster(build_line(hop_count, initial_fidelity=fidelity, memory_coherence_ms=1e12))
+    job = run_submission(cluster, build_submission((0, hop_count), 1, 10, min_pair_fidelity=fidelity))
+    assert job.status.consumed_pair_count == 10 * hop_count
+    assert [result.fidelity for result in cluster.read_results(job)] == pytest.approx([fidelity] * 10, abs=1e-9)
 
 
 class DetourPolicy(LoadAwarePolicy):

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 from itertools import pairwise
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import RunOptions
@@ -13,9 +13,12 @@ from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND
 from qlease.model.timing import compute_route_timing
 
+# A fidelity may be this much below `min_pair_fidelity`. It covers rounding, and the decay at a time of 1e12.
+FIDELITY_TOLERANCE: Final = 1e-9
+
 
 class PairQuality(NamedTuple):
-    """A program's `min_pair_fidelity` or 0, and the numbers of rounds from which admission chooses for each route.
+    """`min_pair_fidelity` less its tolerance or 0, and the rounds from which admission chooses for each route.
 
     If it `is_contended`, admission expects other bookings on its links, whose unequal queues make attempts fail.
     """
@@ -45,7 +48,8 @@ def choose_swapping(
     cutoff_ns = testbed.lifetime_ns if options.cutoff_ms is None else testbed.scale(options.cutoff_ms * MILLISECOND)
     first_count = options.purification_rounds or 0
     round_counts = range(first_count, (first_count or options.may_purify * MAX_ROUND_COUNT) + 1)
-    quality = None if noise is None else PairQuality(options.min_pair_fidelity or 0.0, round_counts, noise)
+    min_fidelity = max((options.min_pair_fidelity or 0.0) - FIDELITY_TOLERANCE, 0.0)
+    quality = None if noise is None else PairQuality(min_fidelity, round_counts, noise)
     return Swapping(is_sequential, min(cutoff_ns, testbed.lifetime_ns), quality)
 
 

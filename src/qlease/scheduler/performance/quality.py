@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from qlease.model.fidelity import convert_to_werner
 from qlease.model.purification import MAX_ROUND_COUNT, compute_state_fidelity, decay_state, purify_states
-from qlease.model.swapping import Swapping
+from qlease.model.swapping import FIDELITY_TOLERANCE, PairQuality, Swapping
 from qlease.model.testbed import LinkSpec, Testbed
 from qlease.model.timing import compute_route_timing
 from qlease.scheduler.performance.generation import Generation
@@ -28,6 +28,8 @@ _CACHED_LINE_COUNT: Final = 2048
 _WINDOW_RATIO: Final = 1.04
 # The kernel computes the same fidelity in another order, and requires a smaller margin.
 _FIDELITY_MARGIN: Final = 1e-11
+# A refusal states fidelities in steps of the inverse of this.
+_STATED_STEP_COUNT: Final = 10_000
 
 
 class _Line(NamedTuple):
@@ -56,7 +58,10 @@ class _Outputs(NamedTuple):
 
 
 class SampledGeneration(NamedTuple):
-    """Attempts are in time with `timely_probability`, whatever their fidelity. None exceeds `max_fidelity`."""
+    """Attempts are in time with `timely_probability`, whatever their fidelity.
+
+    `max_fidelity` is the highest minimum that the requested share of the attempts has in time, or 0.
+    """
 
     generation: Generation
     timely_probability: float
@@ -64,9 +69,14 @@ class SampledGeneration(NamedTuple):
 
 
 def sample_generation(
-    testbed: Testbed, route: Sequence[int], swapping: Swapping, round_count: int, booking_counts: Sequence[int] = ()
+    testbed: Testbed,
+    route: Sequence[int],
+    swapping: Swapping,
+    round_count: int,
+    booking_counts: Sequence[int] = (),
+    min_probability: float = 1.0,
 ) -> SampledGeneration:
-    """With sequential swaps, `route` is in the order of generation.
+    """With sequential swaps, `route` is in the order of generation. `max_fidelity` is for `min_probability`.
 
     With `booking_counts`, the attempt has a random rank among that many bookings on each link.
     """
@@ -85,12 +95,12 @@ def sample_generation(
         tuple(spec.communication_qubits > 2 * MAX_ROUND_COUNT for spec in processors),
         int(_WINDOW_RATIO ** math.floor(math.log(window_ns, _WINDOW_RATIO))) if window_ns > 0 else window_ns,
     )
-    return _sample_line(line, swapping, round_count, tuple(booking_counts))
+    return _sample_line(line, swapping, round_count, tuple(booking_counts), min_probability)
 
 
 @functools.lru_cache(_CACHED_LINE_COUNT)
 def _sample_line(
-    line: _Line, swapping: Swapping, round_count: int, booking_counts: tuple[int, ...]
+    line: _Line, swapping: Swapping, round_count: int, booking_counts: tuple[int, ...], min_probability: float
 ) -> SampledGeneration:
     quality, measurements_ns, hop_count = swapping.quality, np.array(line.measurements_ns), len(line.links)
     assert quality is not None
@@ -131,27 +141,34 @@ def _sample_line(
         float(ends_ns.mean()),
         (busy_shares * busy_ns).mean(axis=1).clip(min=1).tolist(),
     )
-    return SampledGeneration(generation, float(is_timely.mean()), float(highest.max()))
+    rank = math.ceil(min(min_probability, 1) * _SAMPLE_COUNT)
+    max_fidelity = np.partition(fidelities * is_timely, -rank)[-rank]
+    return SampledGeneration(generation, float(is_timely.mean()), float(max_fidelity))
+
+
+def round_max_fidelity(sample: SampledGeneration) -> float:
+    """Return the highest `min_pair_fidelity` with four decimals that `sample` allows."""
+    margin = FIDELITY_TOLERANCE - 2 * _FIDELITY_MARGIN
+    return math.floor((sample.max_fidelity + margin) * _STATED_STEP_COUNT) / _STATED_STEP_COUNT
 
 
 def describe_quality_defect(
-    testbed: Testbed, route: Sequence[int], swapping: Swapping, shortages: Mapping[int, str | None], minimum: float
+    quality: PairQuality, outcomes: Mapping[int, SampledGeneration | str], minimum: float
 ) -> str:
-    """Return why too few attempts succeed. `shortages` has each number of rounds, and why the devices cannot run it."""
-    assert swapping.quality is not None
-    texts, target = [], f"min_pair_fidelity = {swapping.quality.min_fidelity}"
-    for round_count, text in shortages.items():
-        if text is None:
-            generation, timely_probability, max_fidelity = sample_generation(testbed, route, swapping, round_count)
-            chance = f"with probability {generation.probability:.2g} (minimum {minimum}, failed swaps included)"
-            if max_fidelity < swapping.quality.min_fidelity:
-                text = f"the fidelity is at most {max_fidelity:.4f}"
-            elif timely_probability < minimum or not swapping.quality.min_fidelity:
-                text = f"all rounds end within the pair lifetime and cutoff_ms {chance}"
-            else:
-                text = f"an attempt is in time and has that fidelity {chance}"
+    """Return why too few attempts succeed. `outcomes` has each number of rounds, and its sample or its shortage."""
+    texts, target = [], f"min_pair_fidelity = {quality.min_fidelity + FIDELITY_TOLERANCE:.12g}"
+    for round_count, outcome in outcomes.items():
+        if isinstance(outcome, str):
+            text = outcome
+        elif quality.min_fidelity and outcome.max_fidelity:
+            text = f"the fidelity is at most {round_max_fidelity(outcome):.4f} in enough attempts"
+        else:
+            text = (
+                f"all rounds end within the pair lifetime and cutoff_ms with probability "
+                f"{outcome.timely_probability:.2g} (minimum {minimum}, failed swaps included)"
+            )
         texts.append(f"with purification_rounds = {round_count}, {text}")
-    return f"{target} is out of reach: " * bool(swapping.quality.min_fidelity) + "; ".join(texts)
+    return f"{target} is out of reach: " * bool(quality.min_fidelity) + "; ".join(texts)
 
 
 def _add_turns(line: _Line, outputs: _Outputs, coherence_ns: int) -> None:

@@ -22,7 +22,7 @@ from qlease.scheduler.performance.attempts import (
 )
 from qlease.scheduler.performance.generation import Generation
 from qlease.scheduler.performance.link_rate import compute_link_factor
-from qlease.scheduler.performance.quality import describe_quality_defect, sample_generation
+from qlease.scheduler.performance.quality import SampledGeneration, describe_quality_defect, sample_generation
 from qlease.scheduler.performance.round_trips import RoundTrips
 
 Route = tuple[int, ...]
@@ -139,11 +139,8 @@ class RouteModel:
         if swapping and swapping.quality:
             if not self.get_profile(route, plain := swapping._replace(quality=None)).is_usable:
                 return self.describe_defect(route, plain)
-            shortages = {
-                count: self._describe_shortage(route, swapping, count) for count in swapping.quality.round_counts
-            }
-            ordered = route[:: self._choose_step(route, swapping) or 1]
-            defect = describe_quality_defect(testbed, ordered, swapping, shortages, MIN_SUCCESS_PROBABILITY)
+            outcomes = self._sample_round_counts(route, swapping)
+            defect = describe_quality_defect(swapping.quality, outcomes, MIN_SUCCESS_PROBABILITY)
             return f"on {name}, {defect}"
         if profile.window_probability >= MIN_SUCCESS_PROBABILITY:
             return (
@@ -171,6 +168,31 @@ class RouteModel:
         return (
             f"{budget}; that leaves {profile.window_ns / MILLISECOND:.3g} ms of {lifetime}, in which all hops {chance}"
         )
+
+    def compute_max_fidelity(self, route: Route, swapping: Swapping) -> float:
+        """Return the highest minimum fidelity with which `route` is usable for a program with a `PairQuality`, or 0."""
+        outcomes = self._sample_round_counts(route, swapping).values()
+        return max((item.max_fidelity for item in outcomes if not isinstance(item, str)), default=0.0)
+
+    def _sample_round_counts(self, route: Route, swapping: Swapping) -> dict[int, SampledGeneration | str]:
+        """Return, for each number of rounds, the sample that decides whether `route` is usable, or its shortage."""
+        assert swapping.quality is not None
+        ordered = route[:: self._choose_step(route, swapping) or 1]
+        probability = MIN_SUCCESS_PROBABILITY / max(self._compute_swap_probability(route), MIN_SUCCESS_PROBABILITY)
+        is_contended = swapping.quality.is_contended and probability > _MIN_CONTENDED_PROBABILITY
+        outcomes: dict[int, SampledGeneration | str] = {}
+        for count in swapping.quality.round_counts:
+            booking_counts = self._list_booking_counts(ordered, count) if is_contended else ()
+            outcomes[count] = self._describe_shortage(route, swapping, count) or sample_generation(
+                self.testbed, ordered, swapping, count, booking_counts, probability
+            )
+        return outcomes
+
+    def _compute_swap_probability(self, route: Route) -> float:
+        return math.prod(self.testbed.processors[index].swap_success_probability for index in route[1:-1])
+
+    def _list_booking_counts(self, route: Route, round_count: int) -> list[int]:
+        return [self._count_link_bookings(route, link, round_count) for link in self.testbed.list_route_links(route)]
 
     def _describe_shortage(self, route: Route, swapping: Swapping, round_count: int) -> str | None:
         """Return why the devices of `route` cannot run `round_count` rounds for a program with a `PairQuality`."""
@@ -204,8 +226,7 @@ class RouteModel:
         step = self._choose_step(route, swapping)
         attempt = self._model_attempt(route[:: step or 1], timing, swapping, round_count)
         generation = attempt.generation
-        swap_probability = math.prod(testbed.processors[index].swap_success_probability for index in route[1:-1])
-        success_probability = generation.probability * swap_probability
+        success_probability = generation.probability * self._compute_swap_probability(route)
         # An unusable route's cost must not dominate the sums of the load.
         attempt_count = 1 / max(success_probability, MIN_SUCCESS_PROBABILITY / 10)
         link_work_ns, processor_work_ns = self._list_work_ns(route[:: step or 1], attempt)
@@ -257,9 +278,7 @@ class RouteModel:
         if swapping.quality is not None:
             generation = sample_generation(testbed, route, swapping, round_count).generation
             if swapping.quality.is_contended and len(specs) > 1:
-                counts = [
-                    self._count_link_bookings(route, link, round_count) for link in testbed.list_route_links(route)
-                ]
+                counts = self._list_booking_counts(route, round_count)
                 contended = sample_generation(testbed, route, swapping, round_count, counts).generation.probability
                 # Contention makes no route unusable, because a retry passes the other bookings.
                 lowest = min(generation.probability, _MIN_CONTENDED_PROBABILITY)

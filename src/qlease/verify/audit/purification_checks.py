@@ -8,6 +8,7 @@ from itertools import product
 from typing import Final
 
 from qlease.model.results import OperationResult
+from qlease.model.swapping import FIDELITY_TOLERANCE
 from qlease.verify.audit.evidence import StoredProgram, Violation
 
 # The probability of each error of a pair, by its X bit and its Z bit.
@@ -57,7 +58,7 @@ def check_quality(program: StoredProgram) -> Iterator[Violation]:
     allowed_counts = _ROUND_COUNTS.values() if is_automatic else [status.purification_rounds or 0]
     for result in program.iterate_remote_results():
         subject, hop_pairs = program.name_operation(result.execution, result.operation), list_hop_pairs(result)
-        if (result.fidelity or 0.0) < (status.min_pair_fidelity or 0.0):
+        if (result.fidelity or 0.0) < (status.min_pair_fidelity or 0.0) - FIDELITY_TOLERANCE:
             message = f"its fidelity is {result.fidelity}, below min_pair_fidelity = {status.min_pair_fidelity}"
             yield Violation("P3", subject, message)
         if hop_pairs and (round_count := _ROUND_COUNTS[len(hop_pairs[0])]) not in allowed_counts:
