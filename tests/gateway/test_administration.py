@@ -9,7 +9,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from qlease.catalog.status import Refusal, UserSummary
 from qlease.model.errors import UnavailableError
 from qlease.model.testbed import BUILT_IN_TESTBEDS, TestbedSpec
-from qlease.protocol.catalog_api import GetClusterStatus, Retention, SetDrained
+from qlease.protocol.catalog_api import GetClusterStatus, GetMap, Retention, SetDrained
 from qlease.protocol.tokens import hash_token
 from tests.gateway.harness import ADVERTISED_URLS, assert_error, wait_until
 
@@ -17,6 +17,14 @@ from tests.gateway.harness import ADVERTISED_URLS, assert_error, wait_until
 def scrape_metrics(client):
     families = text_string_to_metric_families(client.get("/metrics").text)
     return {(sample.name, *sample.labels.values()): sample.value for family in families for sample in family.samples}
+
+
+def test_testbed_update_gives_processor_count_the_grid_of_a_file(gateway):
+    response = gateway.admin.put("/v1/testbed", json={"processor_count": 100, "link_overrides": [{"link": [0, 11]}]})
+    assert "names link [0, 11] but links does not contain it" in response.json()["error"]["message"]
+    gateway.cluster.fail_requests(GetMap, UnavailableError("the testbed was valid"))
+    response = gateway.admin.put("/v1/testbed", json={"processor_count": 100, "link_overrides": [{"link": [98, 99]}]})
+    assert "the testbed was valid" in response.json()["error"]["message"]
 
 
 def test_created_user_authenticates_and_only_the_hash_leaves_the_gateway(gateway):

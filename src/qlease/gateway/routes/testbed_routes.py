@@ -5,6 +5,7 @@ import contextlib
 import re
 import time
 from types import NoneType
+from typing import Any
 
 from aiohttp import web
 from msgspec.structs import replace
@@ -13,8 +14,7 @@ from qlease.gateway.context import Call, Route
 from qlease.gateway.middleware.bodies import decode_body
 from qlease.gateway.middleware.responses import build_json_response
 from qlease.model.errors import ConflictError, NotFoundError, SupersededError, UnavailableError
-from qlease.model.testbed import TestbedSpec
-from qlease.model.testbed_file import validate_testbed
+from qlease.model.testbed_file import parse_testbed
 from qlease.protocol.catalog_api import ChangeMap, GetMap, GetTestbed
 from qlease.protocol.cluster_map import decode_map, encode_map
 from qlease.protocol.layout_changes import replace_testbed
@@ -46,7 +46,7 @@ async def update_testbed(call: Call) -> web.Response:
     The response waits until every gateway compiles for it. The present testbed adds no version, so a retry is safe.
     """
     call.require_admin()
-    validate_testbed(spec := decode_body(await call.read_body(MAX_TESTBED_BYTES), TestbedSpec))
+    spec = parse_testbed(decode_body(await call.read_body(MAX_TESTBED_BYTES), dict[str, Any]), "request body")
     backend, deadline = call.gateway.backend, time.monotonic() + call.gateway.limits.backend_timeout_s / 2
     while time.monotonic() < deadline:
         current = decode_map(await backend.call_catalog(GetMap(), bytes))
