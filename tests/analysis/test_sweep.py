@@ -14,6 +14,7 @@ from qlease.cli.main import main
 from qlease.model.errors import UnavailableError
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
+from qlease.model.testbed import LinkOverride
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.verify.simulation.job import SimulatedJob
 from qlease.workloads.workload import Workload, WorkloadJob
@@ -42,6 +43,32 @@ def test_round_trip_adds_to_every_gate():
     samples = result.trials["turnaround_s"][:3]
     low, high = stats.t.interval(0.95, 2, samples.mean(), samples.sem())
     assert result.summary["turnaround_s_ci"][0] == pytest.approx((high - low) / 2)
+
+
+@pytest.mark.parametrize(
+    ("condition", "options"),
+    [("if (c == 1) ", {}), ("", {"shots": 200}), ("", {"shots": 200, "functions": {"key_count": len}})],
+    ids=["conditional gate", "shots", "function"],
+)
+def test_times_and_pairs_are_those_of_one_execution(condition, options):
+    source = f"{HEADER}qreg q[2]; creg c[1]; h q[0]; measure q[0] -> c[0]; {condition}cx q[0], q[1];"
+    progress, options = [], {"testbed": TESTBED, "seeds": 2, "process_count": 1, "partition": [0, 1], **options}
+    table = run_sweep(source, {"t2_ms": [50, 1e6]}, on_progress=lambda *row: progress.append(row), **options).summary
+    assert table["pair_count"].tolist() == [1, 1]
+    assert table["physical_time_s"][0] == pytest.approx(table["physical_time_s"][1], rel=0.2)
+    assert table["turnaround_s"][0] == pytest.approx(table["turnaround_s"][1], rel=0.2)
+    assert progress == [(count, 4) for count in range(1, 5)]
+
+
+def test_swept_noise_replaces_overrides_and_another_key_warns_of_them():
+    override = LinkOverride((0, 1), initial_fidelity=0.97, link_delay_us=10)
+    options = {"testbed": msgspec.structs.replace(TESTBED, link_overrides=(override,)), "seeds": 1, "process_count": 1}
+    table = run_sweep(
+        build_chain(1), {"initial_fidelity": [0.7, 0.9]}, partition=[0, 1], pinned=True, **options
+    ).summary
+    assert table["fidelity"].tolist() == pytest.approx([0.7, 0.9], abs=0.002)
+    with pytest.warns(UserWarning, match="1 device.* link_delay_us"):
+        run_sweep(build_chain(1), {"link_delay_us": [100]}, **options)
 
 
 def test_seeds_reproduce_in_any_number_of_processes():

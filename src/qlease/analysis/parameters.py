@@ -1,5 +1,6 @@
 """The parameters that a sweep can vary: testbed keys, settings, submission fields and `link_rate`."""
 
+import warnings
 from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
@@ -11,7 +12,7 @@ from qlease.model.errors import InvalidInputError
 from qlease.model.program import RunOptions, Submission
 from qlease.model.schema import check_keys, convert_document
 from qlease.model.settings import Settings
-from qlease.model.testbed import ProgramNoise, TestbedSpec
+from qlease.model.testbed import ProgramNoise, TestbedSpec, remove_overridden_keys
 from qlease.model.testbed_file import parse_testbed
 
 LINK_RATE = "link_rate"
@@ -60,8 +61,20 @@ def build_configuration(
     return PointConfiguration(spec, options.resolve_settings(build_default_settings(spec)), fields, noise)
 
 
+def warn_of_overrides(testbed: TestbedSpec, keys: Iterable[str]) -> None:
+    """Warn of each of `keys` that leaves some devices of `testbed` as they are."""
+    overrides = msgspec.to_builtins([*testbed.link_overrides, *testbed.processor_overrides])
+    for key in keys:
+        names = {"attempt_period_us", "success_probability"} if key == LINK_RATE else {key}
+        if key not in ProgramNoise.__struct_fields__ and (count := sum(not names.isdisjoint(o) for o in overrides)):
+            warnings.warn(
+                f"sweep: {count} device(s) of the testbed override {key}, and keep their values", stacklevel=3
+            )
+
+
 def _apply_testbed_values(testbed: TestbedSpec, values: Mapping[str, Any]) -> TestbedSpec:
-    table = msgspec.to_builtins(testbed)
+    """A key of `ProgramNoise` applies to every device, as it does in a submission to a shared cluster."""
+    table = msgspec.to_builtins(remove_overridden_keys(testbed, values.keys() & ProgramNoise.__struct_fields__))
     if "processor_count" in values:
         del table["links"]
     table |= {key: value for key, value in values.items() if key in TestbedSpec.__struct_fields__}

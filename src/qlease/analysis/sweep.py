@@ -6,15 +6,22 @@ import itertools
 import math
 import statistics
 from collections import Counter
-from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from importlib import import_module
 from typing import TYPE_CHECKING, Any, Literal, Unpack
 
 import msgspec
 
-from qlease.analysis.parameters import PointConfiguration, build_configuration, list_private_keys, normalize_value
+from qlease.analysis.parameters import (
+    PointConfiguration,
+    build_configuration,
+    list_private_keys,
+    normalize_value,
+    warn_of_overrides,
+)
 from qlease.analysis.trial import (
+    EXECUTION_INDEPENDENT_METRICS,
     Trial,
     TrialResult,
     run_cluster_trial,
@@ -72,6 +79,7 @@ def run_sweep(
     `fixed_values` has parameters with one value at every point, and no column in the result.
     `functions` adds metrics by name: each maps a program's counts to a number, such as an energy. `options` apply to
     every submission; without `functions`, `shots` defaults to 0 unless a two-qubit gate has a condition.
+    Without `executions`, the times and the pairs are those of one execution, however many the counts need.
     A submission's `seed` is mixed with each trial's.
     The simulator runs trials in `process_count` processes, and the `cluster` engine one at a time. A trial fails if a
     program is unfinished `timeout_s` after the last arrival. `on_progress` receives the finished and the total trial
@@ -99,11 +107,14 @@ def run_sweep(
         base = fetch_cluster_testbed(client)
     jobs = _list_jobs(subject, options)
     fixed = {key: normalize_value(value) for key, value in (fixed_values or {}).items()}
+    warn_of_overrides(base.spec, fixed | points[0])
     # Keys depend on each other, as `link_rate` does on `success_probability`, so all are applied together.
     configurations = [build_configuration(base.spec, settings or base.settings, fixed | point) for point in points]
     if not functions and "shots" not in options:
         bounds = (configuration.submission_fields.get("max_iterations") or 0 for configuration in configurations)
         jobs = _apply_default_shots(jobs, base.spec, max(bounds))
+    if not functions:
+        jobs = _replace_default_executions(jobs, executions=1)
     trials = [
         Trial(
             configuration.testbed,
@@ -117,18 +128,30 @@ def run_sweep(
         for seed in seed_list
     ]
     results: dict[int, TrialResult] = {}
+    sampled_results: dict[int, TrialResult] = {}
 
     def store_result(index: int, result: TrialResult) -> None:
-        results[index] = _apply_functions(result, functions)
+        if index in sampled_results:
+            result = _replace_timing(sampled_results[index], result)
+        else:
+            result = _apply_functions(result, functions)
+            if result.max_executions > 1 and any(job.submission.executions is None for job in trials[index].jobs):
+                sampled_results[index] = result
+                return
+        results[index] = result
         if on_progress is not None:
             on_progress(len(results), len(trials))
 
-    if client is None:
-        _run_trials(trials, engine, process_count, store_result)
-    else:
+    def run_selected_trials(selected: Mapping[int, Trial]) -> None:
+        if client is None:
+            _run_trials(selected, engine, process_count, store_result)
+            return
         # One seed of every point runs before the next, so that a change of the cluster's load biases no point.
-        for index in sorted(range(len(trials)), key=lambda index: index % len(seed_list)):
-            store_result(index, run_shared_trial(client, trials[index]))
+        for index in sorted(selected, key=lambda index: index % len(seed_list)):
+            store_result(index, run_shared_trial(client, selected[index]))
+
+    run_selected_trials(dict(enumerate(trials)))
+    run_selected_trials({index: _build_timing_trial(trials[index]) for index in sorted(sampled_results)})
     from qlease.analysis.sweep_result import build_sweep_result
 
     return build_sweep_result(
@@ -168,6 +191,28 @@ def _apply_functions(result: TrialResult, functions: Mapping[str, CountsFunction
         if result.counts
     }
     return msgspec.structs.replace(result, metrics=result.metrics | values, counts=[])
+
+
+def _replace_default_executions(jobs: list[WorkloadJob], **fields: int) -> list[WorkloadJob]:
+    """Return `jobs`, with `fields` in each submission that omits `executions`."""
+    replace = msgspec.structs.replace
+    return [
+        replace(job, submission=replace(job.submission, **fields)) if job.submission.executions is None else job
+        for job in jobs
+    ]
+
+
+def _build_timing_trial(trial: Trial) -> Trial:
+    """The default executions depend on the point, so a trial that has several runs once more with one."""
+    return msgspec.structs.replace(trial, jobs=_replace_default_executions(trial.jobs, executions=1, shots=0))
+
+
+def _replace_timing(sampled: TrialResult, timed: TrialResult) -> TrialResult:
+    """Return `sampled` with the times and the pairs of `timed`, unless that has not completed."""
+    if timed.outcome != "completed":
+        return timed
+    kept = {name: sampled.metrics[name] for name in EXECUTION_INDEPENDENT_METRICS}
+    return msgspec.structs.replace(sampled, metrics=sampled.metrics | timed.metrics | kept)
 
 
 def _list_points(parameters: Mapping[str, Iterable[Any]], seed_count: int) -> list[dict[str, Any]]:
@@ -235,12 +280,15 @@ def _mix_trial_seed(job: WorkloadJob, trial_seed: int) -> WorkloadJob:
 
 
 def _run_trials(
-    trials: Sequence[Trial], engine: str, process_count: int | None, store_result: Callable[[int, TrialResult], None]
+    trials: Mapping[int, Trial],
+    engine: str,
+    process_count: int | None,
+    store_result: Callable[[int, TrialResult], None],
 ) -> None:
     # The process pool relies on Linux to limit its processes and to end them with this one.
     process_count = (process_count or min(count_usable_cores(), _MAX_DEFAULT_PROCESS_COUNT)) if is_linux() else 1
     process_count = min(process_count, len(trials))
-    if any(trial.settings.placement.startswith("__main__:") for trial in trials):
+    if any(trial.settings.placement.startswith("__main__:") for trial in trials.values()):
         if engine == "cluster":
             raise InvalidInputError("a cluster cannot import a placement policy from __main__; move it to a module")
         process_count = 1
@@ -249,7 +297,7 @@ def _run_trials(
         return
     from qlease.analysis.simulated_trial import simulate_trial
 
-    for index, trial in enumerate(trials):
+    for index, trial in trials.items():
         store_result(index, (simulate_trial if engine == "simulator" else run_cluster_trial)(trial))
 
 
@@ -271,12 +319,12 @@ def _is_event_loop_running() -> bool:
 
 
 async def _simulate_in_pool(
-    trials: Sequence[Trial], process_count: int, store_result: Callable[[int, TrialResult], None]
+    trials: Mapping[int, Trial], process_count: int, store_result: Callable[[int, TrialResult], None]
 ) -> None:
     from qlease.runtime.processes.pool import ProcessPool
 
     pool = ProcessPool("qlease.analysis.simulated_trial:simulate_encoded_trial", process_count, _TRIAL_MEMORY_BYTES)
-    pending = enumerate(trials)
+    pending = iter(trials.items())
 
     async def run_pending_trials() -> None:
         for index, trial in pending:

@@ -20,6 +20,8 @@ from qlease.workloads.workload import WorkloadJob
 
 _MAX_CONCURRENT_PROGRAMS = 1024
 _CLUSTER_WARM_UP_S = 1.0
+# The metrics that do not grow with the executions.
+EXECUTION_INDEPENDENT_METRICS = ("fidelity", "refused_share")
 
 
 class Trial(msgspec.Struct, frozen=True):
@@ -36,6 +38,7 @@ class TrialResult(msgspec.Struct, frozen=True):
     """`outcome` is `refused` if every program was, and `failed` if an accepted program did not complete.
 
     `counts` has the counts of each completed program that was sampled, and `sampling_note` the programs' notes.
+    `max_executions` is the most that a point of a program had.
     """
 
     outcome: Literal["completed", "refused", "failed"]
@@ -43,6 +46,7 @@ class TrialResult(msgspec.Struct, frozen=True):
     metrics: dict[str, float]
     counts: list[dict[str, int]] = []
     sampling_note: str | None = None
+    max_executions: int = 1
 
 
 def run_cluster_trial(trial: Trial) -> TrialResult:
@@ -108,7 +112,8 @@ def summarize_outcomes(outcomes: list[ProgramStatus | QleaseError], timeout_s: f
             return TrialResult("failed", reason, {})
     metrics = _compute_metrics(statuses) | {"refused_share": len(refusals) / len(outcomes)}
     counts = [status.counts for status in statuses if status.counts]
-    return TrialResult("completed", refusals[0] if refusals else None, metrics, counts, join_sampling_notes(statuses))
+    note, max_executions = join_sampling_notes(statuses), max(status.point_executions for status in statuses)
+    return TrialResult("completed", refusals[0] if refusals else None, metrics, counts, note, max_executions)
 
 
 def _compute_metrics(statuses: list[ProgramStatus]) -> dict[str, float]:

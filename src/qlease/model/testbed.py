@@ -4,7 +4,7 @@ import functools
 import itertools
 import math
 import random
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Annotated, Any, Final, NamedTuple
 
 import msgspec
@@ -141,13 +141,19 @@ def apply_noise(spec: TestbedSpec, noise: ProgramNoise | None) -> TestbedSpec:
     """Return `spec` as a program with `noise` sees it. The values of `noise` also replace those of overrides."""
     if noise is None:
         return spec
-    values, replace = msgspec.to_builtins(noise), msgspec.structs.replace
+    values = msgspec.to_builtins(noise)
+    return msgspec.structs.replace(remove_overridden_keys(spec, values), **values)
+
+
+def remove_overridden_keys(spec: TestbedSpec, keys: Collection[str]) -> TestbedSpec:
+    """Return `spec` in which no override has a value for any of `keys`."""
+    replace = msgspec.structs.replace
 
     def clear_keys(overrides: Sequence[Any]) -> tuple[Any, ...]:
-        return tuple(replace(item, **{key: None for key in values if hasattr(item, key)}) for item in overrides)
+        return tuple(replace(item, **{key: None for key in keys if hasattr(item, key)}) for item in overrides)
 
     links, processors = clear_keys(spec.link_overrides), clear_keys(spec.processor_overrides)
-    return replace(spec, link_overrides=links, processor_overrides=processors, **values)
+    return replace(spec, link_overrides=links, processor_overrides=processors)
 
 
 class QubitNoise(NamedTuple):
