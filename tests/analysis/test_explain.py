@@ -97,6 +97,26 @@ def test_waits_for_other_programs_are_contention(other_count, width, hop_count, 
     assert sum(shared.phases_s.values()) == pytest.approx(shared.total_s)
 
 
+def explain_default_executions(other_count):
+    """A third qubit finishes each execution early. `other_count` longer programs use the same link."""
+    cluster = start_simulation(build_line_testbed(2, coordinator_round_trip_ms=(4, 4), t2_ms=500), None, 1)
+    source = f"{HEADER}qreg q[3];\ncreg c[3];\n" + "h q[0];\ncx q[0], q[1];\n" * 20 + "h q[2];\nmeasure q -> c;\n"
+    job = cluster.submit(Submission(source, (0, 1, 0), pinned=True))
+    for index in range(other_count):
+        cluster.submit(Submission(build_chain(500), (0, 1), pinned=True), f"user-{index}")
+    assert cluster.run_until_done()
+    return explain_program(VirtualJob(cluster, job, None)), job.status.executions
+
+
+def test_path_and_contention_cross_the_barriers_between_executions():
+    (alone, execution_count), (shared, _) = map(explain_default_executions, (0, 4))
+    assert alone.path_remote_operation_count == shared.path_remote_operation_count == 20 * execution_count > 100
+    assert alone.phases_s["contention"] == 0
+    assert shared.physical_time_s > 1.5 * alone.physical_time_s
+    assert shared.phases_s["contention"] == pytest.approx(shared.physical_time_s - alone.physical_time_s, rel=0.2)
+    assert sum(shared.phases_s.values()) == pytest.approx(shared.total_s)
+
+
 def test_slow_draws_of_a_few_pairs_are_no_contention():
     records = (simulate_program(build_chain(2), TESTBED, partition=[0, 1], seed=seed) for seed in range(20))
     assert not any(explain_program(record).phases_s["contention"] for record in records)

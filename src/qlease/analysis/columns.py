@@ -40,6 +40,15 @@ class ResultColumns(NamedTuple):
     executed_s: Floats
     finished_s: Floats
 
+    @property
+    def executions(self) -> Integers:
+        return self.keys >> _OPERATION_BITS
+
+    @property
+    def started_s(self) -> Floats:
+        """When a remote operation was ready, and when any other acted."""
+        return np.where(self.is_remote, self.ready_s, self.executed_s)
+
 
 class PairColumns(NamedTuple):
     """One row per pair. `keys` names the operation that the pair was generated for, consumed or not.

@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow.compute as pc
 from scipy.special import gammainccinv
 
+from qlease.analysis.barriers import Barriers
 from qlease.analysis.columns import Floats, Integers, ResultColumns
 from qlease.client.records.record import ProgramRecord
 from qlease.devices.kernel import tables
@@ -32,28 +33,33 @@ def measure_contention_s(
     record: ProgramRecord,
     settings: Settings,
     results: ResultColumns,
-    dependencies: tuple[Integers, Integers],
+    dependencies: Integers,
+    barriers: Barriers,
     path_wait_s: float,
     path_remote_count: int,
 ) -> float:
     """Return the part of `path_wait_s` that an idle testbed would have saved, or 0 if chance can explain it.
 
     The `path_remote_count` remote operations of the critical path took `path_wait_s` from readiness to measurement.
-    `dependencies` has the rows of predecessors, and those of their successors.
+    `dependencies` has the rows of predecessors, and those of their successors. None crosses one of `barriers`.
     """
     testbed, (remote_rows,) = Testbed(record.testbed), results.is_remote.nonzero()
     indexes: dict[tuple[int, ...], int] = {}
     routes = record.result_table["route"].take(remote_rows).to_pylist()
     route_indexes = [indexes.setdefault(tuple(route), len(indexes)) for route in routes]
-    starts_s = np.where(results.is_remote, results.ready_s, results.executed_s)
-    rows, edges = _build_graph(results, starts_s, dependencies, routes, route_indexes)
+    starts_s, executed_s = results.started_s, results.executed_s
+    # Each barrier is one more row, which starts when the last operation before it has acted.
+    barrier_times_s = barriers.compute_times_s(results)
+    times_s = (np.append(starts_s, barrier_times_s), np.append(executed_s, barrier_times_s))
+    dependencies = np.hstack((dependencies, barriers.list_join_edges()))
+    rows, edges = _build_graph(remote_rows, *times_s, dependencies, routes, route_indexes)
     noise = extract_pair_noise(build_program_testbed(testbed, record.status.noise))
     swapping = choose_swapping(testbed, settings, record.status, noise)
     route_records, stops = build_routes(testbed, indexes, swapping)
     pair_counts = pc.list_value_length(record.result_table["pairs"].take(remote_rows)).to_numpy()
     route_records["round_count"][route_indexes] = np.log2(pair_counts // route_records["hop_count"][route_indexes])
     graph = (rows, edges, route_records, stops, list_first_inputs(rows, edges))
-    run = RunTables(len(starts_s) + len(remote_rows), 1, 0, True, swapping, *graph)
+    run = RunTables(len(rows) - len(remote_rows), 1, 0, True, swapping, *graph)
     event_count = MAX_EVENT_COUNT + _MAX_EVENTS_PER_PAIR * record.pair_table.num_rows
     forecast = forecast_run(testbed, settings, run, max_event_count=event_count)
     end_s = max(results.finished_s[remote_rows].max(), results.executed_s.max())
@@ -65,16 +71,17 @@ def measure_contention_s(
 
 
 def _build_graph(
-    results: ResultColumns,
+    remote_rows: Integers,
     starts_s: Floats,
-    dependencies: tuple[Integers, Integers],
+    executed_s: Floats,
+    dependencies: Integers,
     routes: list[list[int]],
     route_indexes: list[int],
 ) -> tuple[tables.Records, tables.Records]:
     """Return a row for each result, which lasts from its last predecessor to its start, and then the remote ends."""
-    count, (remote_rows,) = len(starts_s), results.is_remote.nonzero()
+    count = len(starts_s)
     released_s = np.full(count, starts_s.min())
-    np.maximum.at(released_s, dependencies[1], results.executed_s[dependencies[0]])
+    np.maximum.at(released_s, dependencies[1], executed_s[dependencies[0]])
     rows = np.zeros(count + 2 * len(remote_rows), tables.ROW)
     rows["operation"][:count], rows["duration_ns"][:count] = range(count), SECOND * (starts_s - released_s).clip(min=0)
     sources, targets = [], []

@@ -8,6 +8,7 @@ import pyarrow.compute as pc
 from scipy.special import betainc
 
 from qlease.analysis import columns
+from qlease.analysis.barriers import find_barriers
 from qlease.analysis.columns import Floats, Integers, ProgramInput, ResultColumns
 from qlease.analysis.contention import measure_contention_s
 from qlease.client.records.record import ProgramRecord
@@ -97,9 +98,12 @@ def explain_program(program: ProgramInput) -> Explanation:
     record = columns.resolve_record(program)
     status, testbed = record.status, Testbed(record.testbed)
     results = columns.extract_results(record)
-    qubit_edges = _list_dependencies(record, "qubits", "qubits")
-    sources, targets = np.hstack((qubit_edges, _list_dependencies(record, "clbits", "condition_clbits")))
-    path, is_signalled = _find_critical_path(record, results, sources, targets, len(qubit_edges[0]))
+    qubit_edges = np.array(_list_dependencies(record, "qubits", "qubits"))
+    bit_edges = np.array(_list_dependencies(record, "clbits", "condition_clbits"))
+    barriers = find_barriers(results, np.hstack((qubit_edges, bit_edges)))
+    qubit_edges, bit_edges = barriers.remove_crossing_edges(qubit_edges), barriers.remove_crossing_edges(bit_edges)
+    sources, targets = np.hstack((barriers.list_last_edges(results), qubit_edges, bit_edges))
+    path, is_signalled = _find_critical_path(record, results, sources, targets, len(sources) - bit_edges.shape[1])
     phases_s = dict.fromkeys(PHASES, 0.0)
     end_s = None if status.finished_at is None else status.finished_at - status.submitted_at
     if status.started_at is None:
@@ -120,7 +124,8 @@ def explain_program(program: ProgramInput) -> Explanation:
     if len(remote_rows):
         settings = columns.read_settings(record)
         wait_s = sum(phases_s[phase] for phase in (*_PAIR_PHASES, "measurement"))
-        contention_s = measure_contention_s(record, settings, results, (sources, targets), wait_s, len(remote_rows))
+        edges = np.hstack((qubit_edges, bit_edges))
+        contention_s = measure_contention_s(record, settings, results, edges, barriers, wait_s, len(remote_rows))
         phases_s = _separate_contention(phases_s, contention_s, expected_generation_s, settings.is_pooling)
     return Explanation(
         status.id,
@@ -158,7 +163,8 @@ def _find_critical_path(
 ) -> tuple[Integers, Integers]:
     """Return the path's rows in order, and for each whether it waited for a bit from another processor.
 
-    The first `qubit_edge_count` of the dependencies from `sources` to `targets` are on qubits, and the others on bits.
+    The first `qubit_edge_count` of the dependencies from `sources` to `targets` are on qubits or barriers, and the
+    others on bits.
     """
     row_count = len(results.keys)
     is_signal = (np.arange(len(sources)) >= qubit_edge_count) & (
