@@ -5,6 +5,7 @@ import math
 
 import pytest
 from qiskit import QuantumCircuit
+from qiskit.circuit import Parameter
 
 import qlease
 from qlease.analysis import rerun_record, run_sweep
@@ -56,6 +57,22 @@ def test_program_of_a_batch_counts_over_its_points(runner, max_iterations):
     for status in batch.programs:
         point_counts = batch.counts[status.points.first :][: status.points.count]
         assert status.exhausted_shot_count == sum(counts.get("1", 0) for counts in point_counts)
+
+
+@pytest.mark.parametrize("qubit_count", [1, 14], ids=["points sampled together", "points sampled in turn"])
+def test_qiskit_result_has_the_count_of_its_own_point(runner, qubit_count):
+    circuit, angle = QuantumCircuit(qubit_count, 1), Parameter("angle")
+    circuit.ry(angle, 0)
+    for qubit in range(1, qubit_count):
+        circuit.cx(0, qubit)
+    circuit.measure(0, 0)
+    with circuit.while_loop((0, 1)):
+        circuit.measure(0, 0)
+    backend = qlease.QleaseBackend(runner, shots=50, max_iterations=2, ideal=True, partition=[0] * qubit_count)
+    result = backend.run(circuit, parameter_binds=[{angle: [0, math.pi, 1.5] * 7}]).result()
+    expected = [counts.get("1", 0) for counts in result.get_counts()]
+    assert [item.metadata["exhausted_shot_count"] for item in result.results] == expected
+    assert expected[:2] == [0, 50]
 
 
 def test_qiskit_backend_and_primitives_pass_the_field(runner):

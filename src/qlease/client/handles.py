@@ -18,7 +18,14 @@ from qlease.client.stim_outputs import DetectionEvents, decode_detection_events
 from qlease.client.submissions import BatchInput, Bindings, SubmissionOptions
 from qlease.model.batch import BatchStatus
 from qlease.model.errors import ConflictError, NotFoundError, QleaseError
-from qlease.model.program import FINAL_STATES, PARITIES_OUTPUT, STIM_OUTPUT, ProgramStatus, Submission
+from qlease.model.program import (
+    EXHAUSTION_OUTPUT,
+    FINAL_STATES,
+    PARITIES_OUTPUT,
+    STIM_OUTPUT,
+    ProgramStatus,
+    Submission,
+)
 from qlease.model.results import resolve_result_columns
 from qlease.model.testbed import TestbedSpec
 
@@ -239,6 +246,14 @@ def count_exhausted_shots(programs: Iterable[ProgramStatus]) -> int | None:
     """Return the total `exhausted_shot_count` of the distinct `programs`, or None if none has one."""
     counts = {item.id: item.exhausted_shot_count for item in programs if item.exhausted_shot_count is not None}
     return sum(counts.values()) if counts else None
+
+
+def read_exhausted_shot_counts(job: ProgramHandle, status: ProgramStatus) -> list[int | None]:
+    """Return each point's share of `status.exhausted_shot_count`, or None if only the total was stored."""
+    if EXHAUSTION_OUTPUT in (status.outputs or ()):
+        return msgspec.json.decode(job._read_output(EXHAUSTION_OUTPUT), type=list[int | None])
+    point_count, total = status.points.count if status.points else 1, status.exhausted_shot_count
+    return [None if total and point_count > 1 else total] * point_count
 
 
 def check_completion(status: ProgramStatus | BatchStatus) -> None:

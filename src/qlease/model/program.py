@@ -28,6 +28,8 @@ Counts = dict[str, int] | list[dict[str, int]]
 # The outputs of a Stim circuit with detectors or observables.
 PARITIES_OUTPUT = "detection_events.npz"
 STIM_OUTPUT = "noisy_circuit.stim"
+# A JSON array with each point's share of `exhausted_shot_count`, if that is positive and there are several points.
+EXHAUSTION_OUTPUT = "exhausted_shot_counts.json"
 
 # Operations over all executions of one program.
 MAX_TOTAL_OPERATIONS = 2_000_000

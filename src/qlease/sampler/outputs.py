@@ -6,11 +6,11 @@ import msgspec
 
 from qlease.ledger.stored.pages import ResultPage, build_sampling_job, join_summaries, summarize_results
 from qlease.model.errors import InvalidInputError, LimitExceededError
-from qlease.model.program import PARITIES_OUTPUT, STIM_OUTPUT, Counts
+from qlease.model.program import EXHAUSTION_OUTPUT, PARITIES_OUTPUT, STIM_OUTPUT, Counts
 from qlease.model.results import SamplingJob
 from qlease.protocol.program_codec import decode_program, has_frame
 from qlease.sampler.circuit.exhaustion import ExhaustionCounter
-from qlease.sampler.circuit.trace_bits import FidelityMean
+from qlease.sampler.circuit.trace_bits import FidelityMean, compute_execution_mean
 from qlease.sampler.noise.run_noise import NoiseModel
 from qlease.sampler.noise.timing import add_schedule
 from qlease.sampler.parities import encode_parities, pack_parities, sample_with_stim
@@ -67,6 +67,9 @@ def _sample_job(job: SamplingJob) -> bytes:
     exhaustion = ExhaustionCounter()
     if job.circuit.points is not None:
         counts = sample_points(job, fidelity, exhaustion)
+        if exhaustion.shot_count and len(counts) > 1:
+            point_counts = [exhaustion.point_counts[point] for point in range(len(counts))]
+            outputs = {EXHAUSTION_OUTPUT: msgspec.json.encode(point_counts)}
     elif compute_parity_bytes(job.circuit, job.shots):
         counts, outputs = _sample_stim_outputs(msgspec.structs.replace(job, limit_s=None))
     else:
@@ -83,7 +86,7 @@ def _sample_job(job: SamplingJob) -> bytes:
         counts,
         outputs,
         (shots, note) if note and note != job.note else None,
-        fidelity.compute_mean(),
+        fidelity.compute_mean() or compute_execution_mean(job),
         exhaustion.shot_count,
     )
 

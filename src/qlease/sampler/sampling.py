@@ -40,10 +40,11 @@ def sample_counts(
     injected_errors: InjectedErrors | None = None,
     fidelity: FidelityMean | None = None,
     exhaustion: ExhaustionCounter | None = None,
+    point: int = 0,
 ) -> dict[str, int]:
     """Return the counts, keyed as Qiskit's `get_counts()` does. `method` overrides the choice of the cheapest one."""
     counter = KeyCounter(job.circuit.registers)
-    for clbits in iterate_batches(job, method, injected_errors, fidelity, exhaustion):
+    for clbits in iterate_batches(job, method, injected_errors, fidelity, exhaustion, point):
         counter.add_batch(clbits)
     return counter.get_counts()
 
@@ -70,9 +71,11 @@ def iterate_batches(
     injected_errors: InjectedErrors | None = None,
     fidelity: FidelityMean | None = None,
     exhaustion: ExhaustionCounter | None = None,
+    point: int = 0,
 ) -> Iterator[Bits]:
     """Yield `clbits[clbit, shot]` for batches of the shots, without added bits. Add them to the accumulators.
 
+    `job` is the program's `point`.
     Errors can make a compressed state far more costly than in the trial run. With `job.limit_s`, such a job takes its
     shots in small batches and in random order, and starts none after that limit. No batch is dropped, because that
     would omit the costly outcomes: if one cannot be simulated, this raises `LimitExceededError`.
@@ -107,7 +110,7 @@ def iterate_batches(
             sampler.sample(errors, executions, clbits, generator)
         if circuit.noise.data_qubits:
             circuit.noise.data_qubits.apply_terminal_noise(clbits, executions, generator)
-        _compute_bits(job, clbits, exhaustion)
+        _compute_bits(job, clbits, exhaustion, range(point, point + 1))
         fidelity.add_batch(clbits, executions)
         yield clbits[: job.circuit.copies.first_clbit if job.circuit.copies else job.circuit.clbit_count]
 
@@ -120,7 +123,8 @@ def sample_points(
     assert points is not None
     if not points.angle_indices or not is_ensemble_suitable(circuit := NoisyCircuit(job)):
         return [
-            sample_counts(point_job, fidelity=fidelity, exhaustion=exhaustion) for point_job in iterate_point_jobs(job)
+            sample_counts(point_job, fidelity=fidelity, exhaustion=exhaustion, point=point)
+            for point, point_job in enumerate(iterate_point_jobs(job))
         ]
     samplers = [EnsembleSampler(job.circuit, component) for component in circuit.components]
     generators = [_create_generator(compute_point_seed(job, point)) for point in range(points.count)]
@@ -134,7 +138,7 @@ def sample_points(
             group = range(first, min(first + group_size, points.count))
             draws = [_PointDraw(point, point * executions_per_point + executions, generators[point]) for point in group]
             clbits = _sample_ensemble(circuit, samplers, draws)
-            _compute_bits(job, clbits, exhaustion)
+            _compute_bits(job, clbits, exhaustion, group)
             keys = iter(_format_keys(clbits, job.circuit.registers))
             for point in group:
                 counts[point].update(itertools.islice(keys, len(executions)))
@@ -169,10 +173,10 @@ def _create_generator(seed: int | None) -> np.random.Generator:
     return np.random.default_rng(None if seed is None else seed % 2**64)
 
 
-def _compute_bits(job: SamplingJob, clbits: Bits, exhaustion: ExhaustionCounter | None) -> None:
+def _compute_bits(job: SamplingJob, clbits: Bits, exhaustion: ExhaustionCounter | None, points: range) -> None:
     """Evaluate the circuit's `exhaustion`, then apply its `computed_bits`."""
     if exhaustion is not None:
-        exhaustion.add_batch(job.circuit, clbits)
+        exhaustion.add_batch(job.circuit, clbits, points)
     values = [evaluate_condition(condition, cast(list[int], clbits)) for _, condition in job.circuit.computed_bits]
     for (clbit, _), value in zip(job.circuit.computed_bits, values, strict=True):
         clbits[clbit] = value

@@ -2,11 +2,12 @@
 
 import time
 import uuid
+from collections.abc import Sequence
 
 from qiskit.providers import BackendV2, JobStatus, JobTimeoutError, JobV1
 from qiskit.result import Result
 
-from qlease.client.handles import BatchHandle, ProgramHandle, join_sampling_notes
+from qlease.client.handles import BatchHandle, ProgramHandle, join_sampling_notes, read_exhausted_shot_counts
 from qlease.client.qiskit.result import ResultFormat
 from qlease.client.qiskit.sweeps import (
     SweepCounts,
@@ -48,9 +49,14 @@ class QleaseJob(JobV1):  # type: ignore[misc]
         return [
             job
             for handle in self._handles
-            for job in (handle.jobs if isinstance(handle, BatchHandle) else [handle])
+            for job in _list_jobs(handle)
             for _ in range(job.last_status.points.count if job.last_status.points else 1)
         ]
+
+    @property
+    def submission_count(self) -> int:
+        """The programs and the batches that were submitted separately."""
+        return len(self._handles)
 
     def submit(self) -> None:
         raise QleaseError("QleaseBackend.run has already submitted this job")
@@ -73,12 +79,12 @@ class QleaseJob(JobV1):  # type: ignore[misc]
     def result(self, timeout: float | None = None) -> Result:
         """Wait for every program. Raise `ProgramFailedError` if one fails, or `JobTimeoutError` after `timeout` s."""
         if self._result is None:
-            results = [
-                self._formats[indices[point]].build_result(counts, program, None if seed is None else seed + point)
-                for (indices, submission), status in zip(self._requests, self._wait_for_results(timeout), strict=True)
-                for seed in [submission.seed]
-                for point, (program, counts) in enumerate(_list_points(status))
-            ]
+            results, statuses = [], self._wait_for_results(timeout)
+            for (indices, submission), handle, status in zip(self._requests, self._handles, statuses, strict=True):
+                points = zip(_list_points(status), _list_exhausted_shot_counts(handle, status), strict=True)
+                for point, ((program, counts), exhausted_count) in enumerate(points):
+                    seed = None if submission.seed is None else submission.seed + point
+                    results.append(self._formats[indices[point]].build_result(counts, program, seed, exhausted_count))
             self._result = Result(
                 backend_name=self.backend().name,
                 backend_version=self.backend().backend_version,
@@ -109,6 +115,17 @@ class QleaseJob(JobV1):  # type: ignore[misc]
             ]
         except TimeoutError:
             raise JobTimeoutError(f"job {self.job_id()} did not finish within timeout={timeout_s} s") from None
+
+
+def _list_jobs(handle: ProgramHandle | BatchHandle) -> Sequence[ProgramHandle]:
+    return handle.jobs if isinstance(handle, BatchHandle) else [handle]
+
+
+def _list_exhausted_shot_counts(
+    handle: ProgramHandle | BatchHandle, status: ProgramStatus | BatchStatus
+) -> list[int | None]:
+    programs = zip(_list_jobs(handle), status.programs if isinstance(status, BatchStatus) else [status], strict=True)
+    return [count for job, program in programs for count in read_exhausted_shot_counts(job, program)]
 
 
 def _list_points(status: ProgramStatus | BatchStatus) -> list[tuple[ProgramStatus, dict[str, int]]]:

@@ -44,7 +44,9 @@ class ResultFormat:
         self._shots = shots or 0
         self._has_memory = has_memory
 
-    def build_result(self, key_counts: dict[str, int], status: ProgramStatus, seed: int | None) -> ExperimentResult:
+    def build_result(
+        self, key_counts: dict[str, int], status: ProgramStatus, seed: int | None, exhausted_shot_count: int | None
+    ) -> ExperimentResult:
         """Return the result of one point of a completed program. Its memory is its counts in a random order."""
         counts: Counter[str] = Counter()
         for key, count in key_counts.items():
@@ -65,6 +67,6 @@ class ResultFormat:
             metadata={
                 "executions": status.point_executions,
                 "sampling_note": status.sampling_note,
-                "exhausted_shot_count": status.exhausted_shot_count,
+                "exhausted_shot_count": exhausted_shot_count,
             },
         )

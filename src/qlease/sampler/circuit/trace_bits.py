@@ -64,5 +64,15 @@ class FidelityMean:
             self._shot_count += len(executions)
 
     def compute_mean(self) -> float | None:
-        """Return None if no shot could skip a remote gate, so that the ledger's product over all gates holds."""
+        """Return None if no shot could skip a remote gate, so that `compute_execution_mean` holds."""
         return self._total / self._shot_count if self._shot_count else None
+
+
+def compute_execution_mean(job: SamplingJob) -> float | None:
+    """Return the executions' mean product of fidelities, or None where it equals the ledger's geometric mean."""
+    if job.executions == 1 or not job.fidelities:
+        return None
+    products = np.ones(job.executions)
+    executions = view_int32(job.operation_numbers) // job.circuit.operation_count
+    np.multiply.at(products, executions, np.frombuffer(job.fidelities))
+    return float(products.mean())

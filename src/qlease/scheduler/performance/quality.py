@@ -156,7 +156,7 @@ def describe_quality_defect(
     quality: PairQuality, outcomes: Mapping[int, SampledGeneration | str], minimum: float
 ) -> str:
     """Return why too few attempts succeed. `outcomes` has each number of rounds, and its sample or its shortage."""
-    texts, target = [], f"min_pair_fidelity = {quality.min_fidelity + FIDELITY_TOLERANCE:.12g}"
+    texts, target = [], f"min_pair_fidelity = {round(quality.min_fidelity + FIDELITY_TOLERANCE, 12)}"
     for round_count, outcome in outcomes.items():
         if isinstance(outcome, str):
             text = outcome
