@@ -1,7 +1,11 @@
 """Suspension, revocations, single pairs and the latency histogram, as a client of a real cluster sees them."""
 
+from itertools import pairwise
+
 import msgspec
 import pytest
+from qiskit import QuantumCircuit
+from qiskit.circuit import Parameter
 
 import qlease
 from qlease.model.testbed import BUILT_IN_TESTBEDS
@@ -34,3 +38,16 @@ def test_default_executions_follow_the_detour_around_a_drained_link():
         assert client.submit("CX 0 1\nM 0 1\n", **options).result().executions == 1
         client.drain_link((0, 1))
         assert client.submit("CX 0 1\nM 0 1\n", **options).result().executions > 8
+
+
+def test_primitive_runs_programs_in_sequence_if_waits_change_their_noise():
+    circuit = QuantumCircuit(2)
+    circuit.delay(Parameter("duration"), 0, unit="us")
+    circuit.cx(0, 1)
+    circuit.measure_all()
+    with qlease.LocalCluster("small") as client:
+        for options in ({"partition": [0, 1], "noise": {"t2_ms": 100}}, {"partition": [0, 2]}):
+            sampler = qlease.SamplerV2(qlease.QleaseBackend(client), pinned=True, **options)
+            sampler.run([(circuit, [[10]] * 4)], shots=1).result()
+            programs = sorted(client.list_programs(4), key=lambda program: program.started_at)
+            assert all(later.started_at > earlier.operations_finished_at for earlier, later in pairwise(programs))

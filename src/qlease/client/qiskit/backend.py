@@ -13,7 +13,7 @@ from qiskit.transpiler import Target
 from qiskit.transpiler.preset_passmanagers.plugin import list_stage_plugins
 
 from qlease.client.client import Client
-from qlease.client.handles import Runner
+from qlease.client.handles import BatchHandle, ProgramHandle, Runner
 from qlease.client.http import protocol
 from qlease.client.qiskit.job import QleaseJob
 from qlease.client.qiskit.matrices import MATRIX_WRAPPER_TYPES
@@ -150,11 +150,16 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
         return self.run_sweeps(list_sweeps(circuits, options["parameter_binds"], options["shots"]), **options)
 
     def run_sweeps(
-        self, sweeps: Sequence[CircuitSweep], group: SubmissionGroup | None = None, **options: Any
+        self,
+        sweeps: Sequence[CircuitSweep],
+        group: SubmissionGroup | None = None,
+        is_sequential: bool = False,
+        **options: Any,
     ) -> QleaseJob:
         """Like `run`, for circuits with their parameter values and shots. Another thread may abort `group`.
 
         A primitive passes `group`, and exposes no program. Its single circuits are therefore submitted in batches.
+        With `is_sequential`, each submission waits until the previous one has completed.
         """
         check_keys(options, self.options, "run options")
         options = {**self.options, **options}
@@ -169,11 +174,16 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
                 point_count = submission.point_count or 1
                 requests.append(SweepRequest([index] * point_count, build_submission(submission, seed=seed, **fields)))
                 seed = None if seed is None else int(seed) + point_count
-        if group is not None and len(requests) > CIRCUITS_PER_BATCH and admits_batches(self.get_client()):
+        is_joined = group is not None and not is_sequential and len(requests) > CIRCUITS_PER_BATCH
+        if is_joined and admits_batches(self.get_client()):
             requests = join_requests(requests)
         group, submissions = group or SubmissionGroup(), [item.submission for item in requests]
         try:
-            handles = group.submit_all(self.get_client(), submissions, options["admission_timeout_s"])
+            handles: list[ProgramHandle | BatchHandle] = []
+            for selected in [[item] for item in submissions] if is_sequential else [submissions]:
+                if handles:
+                    handles[-1].result()
+                handles += group.submit_all(self.get_client(), selected, options["admission_timeout_s"])
         except BaseException as error:
             for failure in group.abort():
                 error.add_note(failure)
