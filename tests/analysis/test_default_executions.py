@@ -1,6 +1,7 @@
 """How many executions a program gets without `executions`, and that each of them is like a program of its own."""
 
 import json
+import re
 from unittest import mock
 
 import msgspec
@@ -99,6 +100,23 @@ def test_limit_on_executions_reduces_omitted_shots_and_refuses_explicit_ones():
     with pytest.raises(ProgramRefusedError, match=r"request at most 3,000,000 shots, or set `executions`"):
         compile_source(BELL, shots=3_000_001)
     assert compile_source(BELL, shots=3_000_001, executions=1).shots == 3_000_001
+
+
+def test_refusal_states_shots_that_fit_the_sampler_too():
+    source = 'OPENQASM 3; include "stdgates.inc"; qubit[64] q; bit[64] c; h q; cx q[0], q[1]; c = measure q;'
+    fields = {"testbed": replace(PAIR, t1_ms=None, t2_ms=10_000), "partition": (0, 1) * 32}
+    with pytest.raises(ProgramRefusedError, match="MiB of counts") as refusal:
+        compile_source(source, shots=10_000_000, **fields)
+    shots = int(re.search(r"at most ([\d,]+) shots", refusal.value.message)[1].replace(",", ""))
+    assert compile_source(source, shots=shots, **fields).shots == shots
+
+
+def test_fidelity_is_the_arithmetic_mean_of_the_executions():
+    cluster = VirtualCluster(replace(LINE, memory_coherence_ms=20), seed=1)
+    record = cluster.submit(GHZ, partition=(0, 2) * 4, pinned=True, shots=30).fetch_record()
+    products = record.results.groupby("execution")["fidelity"].prod()
+    assert record.status.estimated_fidelity == pytest.approx(products.mean(), rel=1e-6)
+    assert products.mean() > 1.01 * np.exp(np.log(products).mean())
 
 
 def test_workload_profile_counts_the_default_executions():

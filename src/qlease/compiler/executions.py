@@ -13,7 +13,6 @@ from qlease.compiler.context import CompileContext
 from qlease.compiler.idle_routes import IdleRoutes
 from qlease.compiler.limits import MAX_EXECUTIONS
 from qlease.compiler.wait_model import estimate_shot_correlation
-from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Demand
 from qlease.model.repetition import repeat_demand
 from qlease.model.testbed import Testbed
@@ -32,6 +31,7 @@ DEFAULT_DURATION_S = 300
 class ExecutionPlan(NamedTuple):
     """`max_shots` fit the limits on executions, and `note` says so if the default shots do not.
 
+    `refusal` is the message for explicit shots that do not.
     `can_mark_repetitions` is whether the cluster's protocol version has `Demand.repetition_count`.
     """
 
@@ -40,6 +40,7 @@ class ExecutionPlan(NamedTuple):
     barrier_ns: int
     note: str | None
     can_mark_repetitions: bool = False
+    refusal: str | None = None
 
     def repeat_program(self, program: CompiledProgram, shots: int, is_batch: bool) -> CompiledProgram:
         """Return `program`, which has one execution, with as many as `shots` need."""
@@ -63,7 +64,7 @@ class ExecutionPlan(NamedTuple):
 def plan_executions(
     program: CompiledProgram, shots: int | None, testbed: Testbed, cluster_testbed: Testbed, context: CompileContext
 ) -> ExecutionPlan:
-    """Return the plan for `program`, which has one execution. Raise `ProgramRefusedError` if `shots` do not fit.
+    """Return the plan for `program`, which has one execution.
 
     `testbed` is `cluster_testbed` with the program's `noise`.
     """
@@ -100,10 +101,11 @@ def plan_executions(
         f"error, which exceeds the limit of {limit}"
     )
     if shots is not None:
-        raise ProgramRefusedError(
+        refusal = (
             f"too many executions: {reason}; request at most {max_shots:,} shots, or set `executions` to accept "
             "counts that scatter more"
         )
+        return ExecutionPlan(correlation, max_shots, barrier_ns, None, can_mark_repetitions, refusal)
     note = f"shots reduced to {max_shots:,}: {reason}"
     return ExecutionPlan(correlation, max_shots, barrier_ns, note, can_mark_repetitions)
 

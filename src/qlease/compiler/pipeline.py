@@ -237,6 +237,10 @@ def _add_sampling_plan(program: CompiledProgram, submission: Submission, target:
     executions = plan_executions(program, shots, testbed, cluster_testbed, context) if is_default else None
     repeated = executions.repeat_program(program, executions.max_shots, is_batch) if executions else program
     forecast = forecast_job(repeated, testbed)
+    if executions and executions.refusal:
+        # The sampler's limits may allow fewer shots than the refusal states, and then this raises their own.
+        plan_sampling(forecast, repeated.executions, executions.max_shots)
+        raise ProgramRefusedError(executions.refusal)
     if has_record:
         plan = plan_sampling(forecast, repeated.executions, shots)
     else:
