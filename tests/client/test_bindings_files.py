@@ -134,3 +134,30 @@ def test_invalid_json_file_is_not_read_as_a_table(tmp_path, text, message):
     (tmp_path / "points.json").write_text(text)
     with pytest.raises(qlease.InvalidInputError, match=message):
         build_batch_submission(SOURCE, tmp_path / "points.json")
+
+
+@pytest.mark.parametrize(
+    ("text", "label"),
+    [
+        *((f"run,a,b\nx,1,2\ny,3,5\n{label},4,9\n", label) for label in ("Total", "TOTAL:", "Grand total", "mean")),
+        ("a;b;note\n0,5;2;\n0,25;5;\n0,75;7;Summe\n", "Summe"),
+        ("run,a,b\nx,1,2\ny,3,5\nSubtotal,4,7\nz,1,1\n", "Subtotal"),
+        ("run,a,b\nx,1,2\ny,3,5\nTotal of 2 runs,4,7\n", "Total of 2 runs"),
+        (",a,b\n0,1,2\n1,3,5\nAll,4,7\n", "All"),
+        ("run,a,b\nr1,1.004,2\nr2,3,5\nKeskiarvo,2.00,3.50\n", "Keskiarvo"),
+        (pd.DataFrame({"run": ["x", "y", "Total"], "a": [1, 3, 4], "b": [2, 5, 7]}).to_json(), "Total"),
+    ],
+)
+def test_summary_row_is_refused_with_its_label(tmp_path, text, label):
+    (tmp_path / "points").write_text(text)
+    with pytest.raises(qlease.InvalidInputError, match=f"point 2 is labeled '{label}'"):
+        build_batch_submission(SOURCE, tmp_path / "points")
+
+
+@pytest.mark.parametrize(
+    ("labels", "last"), [("low,mid,high", 3), ("r1,r2,r3", 3), (",,repeated", 4), ("x,y,total spin 0", 4)]
+)
+def test_point_that_resembles_a_summary_in_one_way_runs(tmp_path, labels, last):
+    rows = (f"{label},{value},{value}\n" for label, value in zip(labels.split(","), (1, 2, last), strict=True))
+    (tmp_path / "points").write_text("note,a,b\n" + "".join(rows))
+    assert build_batch_submission(SOURCE, tmp_path / "points").bindings["a"] == (1, 2, last)

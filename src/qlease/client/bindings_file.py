@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from qlease.client.sources import read_text_file
+from qlease.client.summary_rows import check_summary_rows
 from qlease.model.errors import InvalidInputError
 
 _DELIMITERS = ",;\t "
@@ -30,14 +31,24 @@ def read_bindings_file(path: Path, input_names: Collection[str]) -> dict[str, An
     text = read_text_file(path).replace("\N{MINUS SIGN}", "-")
     try:
         if path.suffix.lower() == ".json" or text.lstrip().startswith("{"):
-            columns = msgspec.json.decode(text, type=dict)
-            return _select_columns(list(columns), list(columns.values()), input_names)
-        # Python's `csv` module ends lines with two carriage returns in a text file on Windows.
-        lines = re.split(r"\r*\n|\r", text)
-        header = _find_header(lines, input_names)
-        rows = _read_rows(lines[header.line_index + 1 :], header)
-        columns = _select_columns(header.names, list(zip(*rows, strict=True)), input_names)
-        return _convert_decimal_commas(columns, header.delimiter)
+            document = msgspec.json.decode(text, type=dict)
+            names, columns = list(document), list(document.values())
+            selected = _select_columns(names, columns, input_names)
+        else:
+            # Python's `csv` module ends lines with two carriage returns in a text file on Windows.
+            lines = re.split(r"\r*\n|\r", text)
+            header = _find_header(lines, input_names)
+            rows = _read_rows(lines[header.line_index + 1 :], header)
+            names, columns = header.names, list(zip(*rows, strict=True))
+            selected = _convert_decimal_commas(_select_columns(names, columns, input_names), header.delimiter)
+        ignored = (
+            cells for name, cells in zip(_match_names(names, input_names), columns, strict=True) if name not in selected
+        )
+        check_summary_rows(
+            (_list_cells(cells) for cells in ignored if isinstance(cells, Mapping | list | tuple)),
+            list(map(_list_cells, selected.values())),
+        )
+        return selected
     except (InvalidInputError, msgspec.DecodeError, csv.Error) as error:
         raise InvalidInputError(f"{path}: {error}") from None
 
@@ -145,9 +156,15 @@ def _select_columns(names: list[str], columns: list[Any], input_names: Collectio
     return selected
 
 
+def _list_cells(values: Any) -> list[Any]:
+    """A column of JSON may be a mapping from row indices, or one value."""
+    if isinstance(values, Mapping):
+        return list(values.values())
+    return list(values) if isinstance(values, list | tuple) else [values]
+
+
 def _has_only_numbers(values: Any) -> bool:
-    values = list(values.values()) if isinstance(values, Mapping) else values
-    cells = [str(cell) for cell in (values if isinstance(values, list | tuple) else [values]) if cell not in ("", None)]
+    cells = [str(cell) for cell in _list_cells(values) if cell not in ("", None)]
     return bool(cells) and all(map(_NUMBER.fullmatch, cells))
 
 
