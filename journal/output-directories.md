@@ -24,4 +24,4 @@ plot would be equal. A table or a `qlease plot` is staged first, so a full disk 
 
 **Cost.** A script that reuses a directory now stops with status 2. So does an export of a finished program over one that was taken while it ran,
 and an export by ID into the submitter's record, which used to merge the two. A process that is killed between creating a name and the rename leaves one
-empty file, which the next refusal names.
+empty file, which the next refusal names. Since 0.8.0 a [hard link](bugs/interrupted-export-left-an-empty-file.md) avoids that where the file system has them.

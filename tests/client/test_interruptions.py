@@ -7,9 +7,11 @@ import subprocess
 import sys
 import threading
 import time
+from unittest import mock
 
 import pytest
 from qiskit import QuantumCircuit
+from qiskit.primitives import PrimitiveJob
 from qiskit.providers import JobStatus
 
 import qlease
@@ -172,8 +174,9 @@ def test_refusal_stops_the_circuits_that_wait_for_admission(start_gateway):
     assert set(list_cancellations(gateway)) == {"/v1/programs/ab12/cancel"}
 
 
+@pytest.mark.parametrize("is_interrupted", [False, True])
 @pytest.mark.parametrize("names", [["accepted"], ["accepted", "waiting"]])
-def test_cancelled_sampler_job_cancels_its_programs(start_gateway, names):
+def test_cancelled_sampler_job_cancels_its_programs(start_gateway, monkeypatch, names, is_interrupted):
     def respond(request):
         if request.method == "GET":
             return 200, build_status(state="cancelled" if list_cancellations(gateway) else "running")
@@ -184,7 +187,13 @@ def test_cancelled_sampler_job_cancels_its_programs(start_gateway, names):
     with connect(gateway, attempt_timeout_s=30) as client:
         job = qlease.SamplerV2(qlease.QleaseBackend(client)).run(map(build_circuit, names))
         wait_until(lambda: set(names) <= {request.body["name"] for request in gateway.requests if request.body})
-        assert job.cancel() and job.status() == JobStatus.CANCELLED
+        if is_interrupted:
+            monkeypatch.setattr(PrimitiveJob, "result", mock.Mock(side_effect=KeyboardInterrupt))
+            with pytest.raises(KeyboardInterrupt):
+                job.result()
+        else:
+            assert job.cancel()
+        assert job.status() == JobStatus.CANCELLED
     assert list_cancellations(gateway)
 
 

@@ -1,16 +1,16 @@
 """A submitted program: its status, results and pairs."""
 
+import threading
 import time
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import closing
-from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote
 
 import httpx
 import msgspec
 
-from qlease.client.background import start_background_call
+from qlease.client.background import prefetch_chunks
 from qlease.client.handles import BatchHandle, ProgramFailedError, ProgramHandle, Status
 from qlease.client.http.connection import Connection
 from qlease.client.http.protocol import is_loopback
@@ -23,6 +23,7 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
     from qlease.client.records.record import ProgramRecord
+    from qlease.client.records.result_stream import ResultTableBuilder
 
 T = TypeVar("T")
 
@@ -109,34 +110,46 @@ class Job(ProgramHandle):
         return record.with_provenance("cluster", configuration, self.submission)
 
     def _read_result_table(self, status: ProgramStatus, columns: Sequence[str]) -> "pa.Table":
-        """Several gateways each encode one range of a long stream."""
+        """Several gateways each encode one range of a long stream. Only the calling thread decodes them."""
         import pyarrow as pa
+
+        from qlease.client.records.result_stream import ResultTableBuilder
 
         row_count = status.acknowledged_operation_count
         count = max(1, min(row_count // _MIN_RANGE_ROW_COUNT, len(self._connection.urls), _MAX_RANGE_COUNT))
-        ranges = [range(row_count * index // count, row_count * (index + 1) // count) for index in range(count)]
-        others = [
-            start_background_call(partial(self._read_result_range, columns, rows, index))
-            for index, rows in enumerate(ranges[1:], 1)
-        ]
-        return pa.concat_tables([self._read_result_range(columns, ranges[0], 0), *(call.result() for call in others)])
+        ends = [row_count * (index + 1) // count for index in range(count)]
+        builders = [ResultTableBuilder(self.id, columns, start) for start in (0, *ends[:-1])]
+        first, *others = map(self._read_result_chunks, builders, ends, range(count))
+        stop_event = threading.Event()
+        try:
+            streams = [first, *(prefetch_chunks(chunks, stop_event) for chunks in others)]
+            return pa.concat_tables(list(map(self._read_result_range, builders, ends, streams)))
+        finally:
+            stop_event.set()
 
-    def _read_result_range(self, columns: Sequence[str], rows: range, gateway_offset: int) -> "pa.Table":
-        from qlease.client.records.result_stream import ResultTableBuilder
-
-        builder, interruption_count = ResultTableBuilder(self.id, columns, rows.start), 0
-        while (start := builder.next_sequence) < rows.stop:
-            query = {"start": start, "end": rows.stop, "columns": ",".join(builder.requested_columns)}
+    def _read_result_range(
+        self, builder: "ResultTableBuilder", end: int, chunks: Generator[bytes, None, None]
+    ) -> "pa.Table":
+        """Decode `chunks`, and request the rest up to sequence `end` if they are interrupted."""
+        interruption_count = 0
+        while (start := builder.next_sequence) < end:
             try:
-                with closing(self._read_chunks("results", query | self._get_arrow_query(), gateway_offset)) as chunks:
+                with closing(chunks):
                     builder.add_stream(chunks)
                 break
             except _StreamInterruptedError:
-                interruption_count, gateway_offset = interruption_count + 1 if builder.next_sequence == start else 0, 0
+                interruption_count = interruption_count + 1 if builder.next_sequence == start else 0
                 if interruption_count > _MAX_INTERRUPTION_COUNT:
                     raise
                 time.sleep(_RESUME_DELAY_S)
-        return builder.build_table(rows.stop)
+                chunks = self._read_result_chunks(builder, end)
+        return builder.build_table(end)
+
+    def _read_result_chunks(
+        self, builder: "ResultTableBuilder", end: int, gateway_offset: int = 0
+    ) -> Generator[bytes, None, None]:
+        query = {"start": builder.next_sequence, "end": end, "columns": ",".join(builder.requested_columns)}
+        return self._read_chunks("results", query | self._get_arrow_query(), gateway_offset)
 
     def _read_pair_table(self) -> "pa.Table":
         import pyarrow as pa

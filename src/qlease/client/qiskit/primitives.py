@@ -50,6 +50,17 @@ class _CancellableJob(PrimitiveJob):  # type: ignore[misc]
         """A pickled job has its result, and needs no connection."""
         return {**super().__getstate__(), "_group": None, "_function": None, "_args": ()}
 
+    def result(self) -> PrimitiveResult:
+        """Ctrl-C cancels the job, whose thread would otherwise keep submitting, and delay the interpreter's exit."""
+        try:
+            return super().result()
+        except KeyboardInterrupt as interrupt:
+            try:
+                self.cancel()
+            except UnavailableError as error:
+                interrupt.add_note(error.message)
+            raise
+
     def cancel(self) -> bool:
         if self._future is None or self._future.done():
             return False

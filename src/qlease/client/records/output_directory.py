@@ -26,9 +26,7 @@ def add_files(directory: Path, writers: FileWriters) -> list[Path]:
         check_names_unused(directory, new_names)
         for name in new_names:
             (path := directory / name).parent.mkdir(exist_ok=True)
-            # A rename alone would replace the file of a concurrent writer, and not every file system has hard links.
-            path.touch(exist_ok=False)
-            staged_paths[name].replace(path)
+            _create_file(path, staged_paths[name])
     return [directory / name for name in writers]
 
 
@@ -61,6 +59,23 @@ def _stage_files(directory: Path, writers: FileWriters) -> Iterator[dict[str, Pa
             with path.open("r+b") as file:
                 os.fsync(file.fileno())
         yield staged_paths
+
+
+def _create_file(path: Path, staged_path: Path) -> None:
+    """Raise `FileExistsError` if `path` exists. A rename alone would replace the file of a concurrent writer."""
+    try:
+        os.link(staged_path, path)
+    except FileExistsError:
+        raise
+    except OSError:
+        # The file system has no hard links, so an empty file reserves the name.
+        try:
+            path.touch(exist_ok=False)
+            staged_path.replace(path)
+        except BaseException as error:
+            if not isinstance(error, FileExistsError) and path.exists() and not path.stat().st_size:
+                path.unlink()
+            raise
 
 
 def _has_same_content(path: Path, staged_path: Path) -> bool:

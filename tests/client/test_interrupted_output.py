@@ -1,0 +1,60 @@
+"""An export that is interrupted at any step can be repeated."""
+
+import errno
+import itertools
+import os
+import sys
+
+import pytest
+
+from qlease.client.records import output_directory
+
+WRITERS = {name: lambda path: path.write_text(path.name) for name in ("first.csv", "nested/second.csv")}
+
+
+@pytest.fixture(params=[True, False], ids=["hard links", "no hard links"], autouse=True)
+def file_system(request, monkeypatch):
+    def refuse_link(*paths):
+        raise OSError(errno.EPERM, os.strerror(errno.EPERM))
+
+    if not request.param:
+        monkeypatch.setattr(os, "link", refuse_link)
+
+
+def add_files_until_interrupt(directory, line_count):
+    """Return whether the call ended within `line_count` lines of the functions that create the user's files."""
+    counter = itertools.count()
+
+    def trace_line(frame, event, argument):
+        if event == "line" and next(counter) == line_count:
+            raise KeyboardInterrupt
+        return trace_line if frame.f_code.co_name in ("add_files", "_create_file") else None
+
+    previous_trace = sys.gettrace()
+    sys.settrace(trace_line)
+    try:
+        output_directory.add_files(directory, WRITERS)
+    except KeyboardInterrupt:
+        return False
+    finally:
+        sys.settrace(previous_trace)
+    return True
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+def test_repetition_completes_the_files_after_an_interrupt_at_any_line(tmp_path):
+    for line_count in itertools.count():
+        is_complete = add_files_until_interrupt(directory := tmp_path / str(line_count), line_count)
+        paths = output_directory.add_files(directory, WRITERS)
+        assert [path.read_text() for path in paths] == ["first.csv", "second.csv"]
+        if is_complete:
+            break
+    assert line_count > 10
+
+
+@pytest.mark.parametrize("text", ["", "other"])
+def test_file_of_a_concurrent_writer_is_kept(tmp_path, monkeypatch, text):
+    monkeypatch.setattr(output_directory, "check_names_unused", lambda *_: (tmp_path / "first.csv").write_text(text))
+    with pytest.raises(FileExistsError):
+        output_directory.add_files(tmp_path, WRITERS)
+    assert (tmp_path / "first.csv").read_text() == text
