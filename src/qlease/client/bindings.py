@@ -3,7 +3,7 @@
 import math
 import os
 import re
-from collections.abc import Collection, Iterable, Mapping, Set
+from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from numbers import Complex
 from pathlib import Path
 from typing import Any
@@ -72,6 +72,11 @@ def order_parameter_values(circuit: Any, bindings: Any) -> Columns:
         if isinstance(key, str) or (hasattr(key, "name") and not isinstance(key, ParameterVector)):
             columns[str(key)] = _convert_column(str(key), values)
             continue
+        if (
+            named_columns := _read_named_rows(values, list(map(str, key)) if isinstance(key, Iterable) else [])
+        ) is not None:
+            columns |= named_columns
+            continue
         try:
             # `np.ma` also keeps the masks of a list of rows. A masked value becomes None, which is refused.
             masked_rows: Any = np.ma.asarray(values, dtype=object)
@@ -85,8 +90,32 @@ def order_parameter_values(circuit: Any, bindings: Any) -> Columns:
     return {name: columns[name] for name in names}
 
 
-def _check_parameter_names(columns: Columns, names: Collection[str]) -> None:
-    if differing := sorted(columns.keys() ^ set(names)):
+def _read_named_rows(rows: Any, names: list[str]) -> Columns | None:
+    """Return the columns of rows whose fields have the names of parameters, or None if the fields have no such name."""
+    if hasattr(rows, "to_records"):
+        rows = rows.to_records(index=False)
+    if not isinstance(rows, Sequence) and not getattr(getattr(rows, "dtype", None), "names", None):
+        return None
+    folded_names = set(map(str.casefold, names))
+    field_names = [_list_field_names(row) for row in rows]
+    if not any(name.casefold() in folded_names for row_names in field_names for name in row_names):
+        return None
+    points = []
+    for row, row_names in zip(rows, field_names, strict=True):
+        _check_parameter_names(row_names, names)
+        points.append(dict(zip(row_names, row.values() if isinstance(row, Mapping) else row, strict=True)))
+    return {name: _convert_column(name, [point[name] for point in points]) for name in names}
+
+
+def _list_field_names(row: Any) -> list[str]:
+    """Return the names in a mapping, a row of pandas, a named tuple or a NumPy record."""
+    if hasattr(row, "keys"):
+        return list(map(str, row.keys()))
+    return list(getattr(row, "_fields", None) or getattr(getattr(row, "dtype", None), "names", None) or ())
+
+
+def _check_parameter_names(bound_names: Collection[str], names: Collection[str]) -> None:
+    if differing := sorted(set(bound_names) ^ set(names)):
         problem = "has no values in bindings" if differing[0] in names else "is in bindings, but not in the circuit"
         raise InvalidInputError(f"parameter {differing[0]!r} {problem}")
 
