@@ -279,3 +279,24 @@ def test_sampler_submits_its_circuits_in_batches_unless_the_user_has_a_quota(cli
         results = qlease.SamplerV2(qlease.QleaseBackend(user), ideal=True).run(pubs).result()
         assert sum(status.points is not None for status in user.list_programs()) == batched_count
     assert [item.data.meas.get_int_counts() for item in results] == [{i: n} for i, n in enumerate(shot_counts, 1)]
+
+
+def check_unmeasured_circuit(runner):
+    measured, unmeasured = QuantumCircuit(1), QuantumCircuit(1, 1)
+    measured.x(0)
+    unmeasured.h(0)
+    measured.measure_all()
+    assert runner.submit_batch([unmeasured, measured, unmeasured], **OPTIONS).result().counts == [{}, {"1": 8}, {}]
+    assert runner.submit_batch([unmeasured] * 2).result().counts is None
+    sampler = qlease.SamplerV2(qlease.QleaseBackend(runner), ideal=True)
+    results = sampler.run([unmeasured, *[measured] * 8], shots=8).result()
+    assert [result.join_data().get_counts() for result in results] == [{"0": 8}, *[{"1": 8}] * 8]
+
+
+def test_unmeasured_circuit_keeps_the_counts_of_the_others_on_the_virtual_clock():
+    check_unmeasured_circuit(qlease.VirtualCluster(SMALL))
+
+
+@pytest.mark.cluster
+def test_unmeasured_circuit_keeps_the_counts_of_the_others(client):
+    check_unmeasured_circuit(client)

@@ -24,7 +24,10 @@ _UNCREATED_CAUSE = (
 
 
 class BatchStatus(msgspec.Struct, frozen=True):
-    """The public batch object. `programs` lack their counts; `counts` has each point's once all are completed."""
+    """The public batch object. `programs` lack their counts; `counts` has each point's once all are completed.
+
+    A point that was not sampled has empty counts, and `counts` is None if none was.
+    """
 
     id: str
     state: ProgramState
@@ -74,6 +77,11 @@ def combine_states(states: Sequence[ProgramState]) -> ProgramState:
     return min(states, key=_STATE_PRECEDENCE.index, default="completed")
 
 
+def list_point_counts(program: ProgramStatus) -> list[dict[str, int]]:
+    """Return the counts of each point of a completed program of a batch. They are empty if it was not sampled."""
+    return program.point_counts or [{} for _ in range(program.points.count if program.points else 0)]
+
+
 def build_batch_status(
     programs: Sequence[ProgramStatus], batch_id: str | None = None, uncreated_count: int = 0
 ) -> BatchStatus:
@@ -90,7 +98,7 @@ def build_batch_status(
         states.append("queued" if uncreated_count else "cancelled")
         cause = _UNCREATED_CAUSE if uncreated_count else "were deleted, or cancelled before they were stored"
         error = error or f"the batch is incomplete: the programs of {missing_count} of {point_count} points {cause}"
-    has_counts = not missing_count and all(program.point_counts is not None for program in programs)
+    has_counts = combine_states(states) == "completed" and any(program.point_counts for program in programs)
     return BatchStatus(
         id=batch_id or programs[0].id,
         state=combine_states(states),
@@ -99,5 +107,5 @@ def build_batch_status(
         operation_count=sum(program.operation_count for program in programs),
         acknowledged_operation_count=sum(program.acknowledged_operation_count for program in programs),
         programs=[msgspec.structs.replace(program, point_counts=None) for program in programs],
-        counts=[counts for program in programs for counts in program.point_counts or ()] if has_counts else None,
+        counts=[counts for program in programs for counts in list_point_counts(program)] if has_counts else None,
     )

@@ -25,6 +25,7 @@ from qlease.model.batch import (
     find_member_ids,
     list_earlier_batch_ids,
     list_member_ids,
+    list_point_counts,
 )
 from qlease.model.errors import ConflictError, NotFoundError
 from qlease.model.program import FINAL_STATES, ProgramStatus
@@ -189,7 +190,7 @@ async def _send_batch(call: Call, members: BatchMembers, http_status: int = 200)
     summaries = [msgspec.structs.replace(program, point_counts=None) for program in programs]
     status = build_batch_status(summaries, members.ids[0], len(members.list_uncreated_ids()))
     headers = {hdrs.LOCATION: f"/v1/batches/{status.id}"} if http_status == 201 else {}
-    has_counts = all(program.point_counts or _COUNTS_OUTPUT in (program.outputs or ()) for program in programs)
+    has_counts = any(program.point_counts or _COUNTS_OUTPUT in (program.outputs or ()) for program in programs)
     if status.state != "completed" or not has_counts:
         response = build_json_response(status, http_status)
         response.headers.update(headers)
@@ -209,8 +210,9 @@ async def _send_batch(call: Call, members: BatchMembers, http_status: int = 200)
 
 async def _read_point_counts(call: Call, program: ProgramStatus) -> Chunks:
     """Yield the elements of a program's `point_counts` in JSON, without the brackets of their list."""
-    if program.point_counts:
-        yield Chunk(f"{program.id}/{_COUNTS_OUTPUT}".encode(), lambda: msgspec.json.encode(program.point_counts)[1:-1])
+    if program.point_counts or _COUNTS_OUTPUT not in (program.outputs or ()):
+        counts = list_point_counts(program)
+        yield Chunk(f"{program.id}/{_COUNTS_OUTPUT}".encode(), lambda: msgspec.json.encode(counts)[1:-1])
         return
     previous = None
     async for chunk in read_output(call, program.id, _COUNTS_OUTPUT):
