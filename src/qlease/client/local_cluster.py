@@ -9,9 +9,10 @@ from pathlib import Path
 
 from qlease.client.client import Client
 from qlease.client.platforms import require_linux
+from qlease.client.testbed_choice import convert_testbed
+from qlease.model.testbed_file import load_testbed
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
-from qlease.model.testbed_file import load_testbed
 
 
 class LocalCluster(Client):
@@ -33,7 +34,7 @@ class LocalCluster(Client):
         from qlease.cluster.launcher import ClusterOptions, start_cluster
 
         options = ClusterOptions(
-            testbed=testbed if isinstance(testbed, TestbedSpec) else load_testbed(os.fspath(testbed)),
+            testbed=convert_testbed(testbed) if isinstance(testbed, TestbedSpec) else load_testbed(os.fspath(testbed)),
             coordinator_count=coordinator_count,
             worker_count=worker_count,
             settings=settings or Settings(),

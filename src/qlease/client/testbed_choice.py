@@ -3,8 +3,13 @@
 import os
 from typing import NamedTuple
 
+import msgspec
+
 from qlease.client.client import Client
 from qlease.client.http.protocol import URL_VARIABLE
+from qlease.client.sources import convert_number
+from qlease.model.errors import InvalidInputError
+from qlease.model.schema import convert_document
 from qlease.model.settings import Settings, convert_reported_settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS, TestbedSpec
 from qlease.model.testbed_file import load_testbed
@@ -28,6 +33,7 @@ def choose_testbed(testbed: "TestbedInput | TestbedChoice | None", url: str | No
     if isinstance(testbed, TestbedChoice):
         return testbed
     if isinstance(testbed, TestbedSpec):
+        testbed = convert_testbed(testbed)
         names = (name for name, spec in BUILT_IN_TESTBEDS.items() if spec == testbed)
         return TestbedChoice(testbed, None, next(names, "custom"))
     if testbed is None and (url or os.environ.get(URL_VARIABLE)):
@@ -35,6 +41,15 @@ def choose_testbed(testbed: "TestbedInput | TestbedChoice | None", url: str | No
             return fetch_cluster_testbed(client)
     name = "reference" if testbed is None else os.fspath(testbed)
     return TestbedChoice(load_testbed(name), None, name)
+
+
+def convert_testbed(spec: TestbedSpec) -> TestbedSpec:
+    """Return `spec` with the declared type of each key. Its constructor keeps lists, tables and NumPy's values."""
+    try:
+        table = msgspec.to_builtins(spec, enc_hook=convert_number)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"testbed: {error}") from error
+    return convert_document(table, TestbedSpec, "testbed")
 
 
 def fetch_cluster_testbed(client: Client) -> TestbedChoice:
