@@ -85,6 +85,21 @@ def test_skipped_iterations_add_no_error(gate, optimize):
     assert (status.counts, status.estimated_fidelity) == ({"000 0": 500}, 1)
 
 
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "if (e) { bool retry = true; while (retry) { x q[1]; retry = measure q[0]; } }",
+        "for int i in [1:3] { if (e) { x q[1]; } else { break; } }",
+        "for int i in [1:2] { if (e) { x q[1]; } if (i == 2 && e) { continue; } }",
+    ],
+)
+def test_skipped_first_iteration_adds_no_error_unlike_a_plain_condition(loop):
+    source = f"{QASM3}qubit[3] q; bit e; bit[2] c; e = measure q[0]; if (e) x q[2]; {loop} c = measure q[1:2];"
+    cluster = qlease.VirtualCluster(replace(SPEC, one_qubit_gate_error=0.1))
+    counts = cluster.submit(source, shots=SHOTS, max_iterations=3, seed=1).result().counts
+    assert_probabilities(counts, {"00 0": 0.9, "10 0": 0.1})
+
+
 @pytest.mark.parametrize("gate", ["z", "s", "t"])
 def test_iteration_that_runs_has_its_errors_at_any_bound(gate):
     spec = replace(SPEC, one_qubit_gate_error=0.1, readout_error=0.2)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from qlease.compiler import limits
 from qlease.compiler.limits import check_limit
@@ -61,6 +62,8 @@ class CircuitBuilder:
         self.computed_bits: dict[int, Condition] = {}
         self.exhaustion: Condition | None = None
         self.condition: Condition | None = None
+        # The rows of each loop on measured bits.
+        self.loop_rows: list[slice] = []
         self._condition_start = 0
         self._condition_indices: dict[Condition, int] = {}
         self._conditioned_ranges: list[tuple[int, int, int]] = []
@@ -208,6 +211,8 @@ class CircuitBuilder:
         condition_indices = np.full(len(rows), -1, dtype=np.int32)
         for start, end, index in self._conditioned_ranges:
             condition_indices[start:end] = index
+        if self.loop_rows:
+            conditions = self._mark_loop_conditions(conditions, condition_indices)
         return Circuit(
             qubit_count=self.qubit_count,
             clbit_count=self.clbit_count + self._scratch_count,
@@ -226,6 +231,17 @@ class CircuitBuilder:
             ),
             exhaustion=self.exhaustion and self._renumber_scratch_bits(self.exhaustion),
         )
+
+    def _mark_loop_conditions(
+        self, conditions: tuple[Condition, ...], indices: NDArray[np.int32]
+    ) -> tuple[Condition, ...]:
+        """Return the conditions with `is_in_loop` for `loop_rows`, and renumber each row's entry of `indices`."""
+        is_in_loop, is_conditioned = np.zeros(len(indices), dtype=bool), indices >= 0
+        for rows in self.loop_rows:
+            is_in_loop[rows] = True
+        variants, indices[is_conditioned] = np.unique((2 * indices + is_in_loop)[is_conditioned], return_inverse=True)
+        replace = msgspec.structs.replace
+        return tuple(replace(conditions[variant // 2], is_in_loop=variant % 2 == 1) for variant in variants.tolist())
 
     def _renumber_scratch_bits(self, condition: Condition) -> Condition:
         offset = self.clbit_count - _SCRATCH_BASE

@@ -3,8 +3,6 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
-
 from qlease.compiler.builder import CircuitBuilder
 from qlease.compiler.qasm.predicates import Truth, combine_truths, negate_truth
 
@@ -92,5 +90,4 @@ class GuardStack:
             self._builder.set_condition(None)
         else:
             self._builder.count_steps(_TERM_STEPS * truth.size)
-            is_in_loop = any(mask is not True for mask in self.masks.values())
-            self._builder.set_condition(replace(truth.condition, is_in_loop=True) if is_in_loop else truth.condition)
+            self._builder.set_condition(truth.condition)

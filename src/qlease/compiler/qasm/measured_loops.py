@@ -40,6 +40,7 @@ class LoopState:
     loop: syntax.ForLoop | syntax.WhileLoop
     guard_depth: int
     scope_depth: int
+    first_row: int
     value_count: int | None
     iteration_count: int = 0
     active: Truth = True
@@ -77,7 +78,8 @@ class MeasuredLoops:
 
     def enter_loop(self, loop: syntax.ForLoop | syntax.WhileLoop, value_count: int | None = None) -> LoopState:
         """`value_count` is the number of values of a `for` loop."""
-        self._states.append(state := LoopState(loop, len(self._guards), len(self._symbols.scopes), value_count))
+        state = LoopState(loop, len(self._guards), len(self._symbols.scopes), len(self._builder.rows), value_count)
+        self._states.append(state)
         return state
 
     def exit_loop(self, jump: str | None) -> str | None:
@@ -89,6 +91,8 @@ class MeasuredLoops:
             if state.exit_values is not None:
                 self._restore_values(state, state.active, state.exit_values)
             self._guards.remove_mask(len(self._states))
+            # The first iterations ran before anything showed that measured bits control the loop.
+            self._builder.loop_rows.append(slice(state.first_row, len(self._builder.rows)))
         return jump if jump == "return" else None
 
     def apply_condition(self, state: LoopState, truth: Truth) -> None:
