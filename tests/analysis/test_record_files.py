@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import os
 from pathlib import Path
 
 import pyarrow as pa
@@ -101,13 +102,14 @@ def test_output_of_other_data_is_refused_and_changes_nothing(records, first, sec
 @pytest.mark.parametrize("output_format", OUTPUT_FORMATS)
 @pytest.mark.parametrize("name", ["noisy", "batch"])
 def test_repeated_output_completes_an_interrupted_one(records, name, output_format, monkeypatch):
-    def interrupt_second_file(path, **options):
+    def interrupt_second_file(staged_path, path, create_link=os.link):
         if path.name.startswith("pairs."):
             raise KeyboardInterrupt
+        create_link(staged_path, path)
 
     write_record(records[name], output_format, "expected")
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-        patch.setattr(Path, "touch", interrupt_second_file)
+        patch.setattr(os, "link", interrupt_second_file)
         write_record(records[name], output_format)
     assert {}.items() < read_files("saved").items() < read_files("expected").items()
     with pytest.raises(qlease.InvalidInputError, match="not a saved program"):
