@@ -10,9 +10,9 @@ from pathlib import Path
 from qlease.client.client import Client
 from qlease.client.platforms import require_linux
 from qlease.client.testbed_choice import convert_testbed
-from qlease.model.testbed_file import load_testbed
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
+from qlease.model.testbed_file import load_testbed
 
 
 class LocalCluster(Client):
