@@ -21,6 +21,7 @@ second in which a host without a cache runs on its own file.
 
 A replica without a leader pushes too: after a restore, its peers start only when they have the map. A node that has a later version than the
 catalog sends it back, and the catalog commits it. That covers a forced recovery, and `cluster up --set` on a stopped cluster.
+It also let a host that had missed a restore replace the map, so [release 0.8.0 removed it](map-authority.md).
 
 | Who drives a change | Result |
 |---|---|

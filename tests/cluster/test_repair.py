@@ -30,7 +30,7 @@ def plan_after(cluster_map, host_silences_s, removed=(), **catalog_fields):
     hosts = {name: cluster_map.addresses[name].host for name in cluster_map.list_node_names()}
     silences_s = {name: host_silences_s[host] for name, host in hosts.items() if host in host_silences_s}
     groups = {}
-    for group in cluster_map.list_replica_groups():
+    for group in replace(cluster_map, outgoing_replicas=()).list_replica_groups():
         voters = tuple(name for name in group if hosts[name] not in removed)
         unreachable = tuple(filter(silences_s.__contains__, voters))
         groups[get_group_name(group[0])] = MembershipStatus(voters, (), voters, unreachable, True)
@@ -95,7 +95,9 @@ def test_lost_host_is_replaced_at_once_and_gets_new_members_if_it_returns():
 def test_repair_during_a_change_replaces_the_replicas_in_both_layouts():
     cluster_map = build_map(2)
     change = MapChange("test", "switching", cluster_map.layout.resize_coordinators(3))
-    assert "catalog-c2" not in plan_after(replace(cluster_map, change=change), {"host-2": 300}).list_node_names()
+    repaired = plan_after(replace(cluster_map, change=change), {"host-2": 300})
+    assert not any("catalog-c2" in layout.list_replicas() for layout in repaired.list_layouts())
+    assert "catalog-c2" in repaired.outgoing_replicas
 
 
 def test_change_that_waits_for_new_nodes_on_a_dead_host_gets_them_on_the_spare():
@@ -105,4 +107,4 @@ def test_change_that_waits_for_new_nodes_on_a_dead_host_gets_them_on_the_spare()
     assert "ledger-2-c2" in list_nodes(starting, "host-2")
     repaired = plan_after(starting, {"host-2": 300})
     assert {"catalog-c2r1", "ledger-1-c2r1", "ledger-2-c2"} <= list_nodes(repaired, "idle-0")
-    assert "catalog-c2" not in repaired.list_node_names()
+    assert not any("catalog-c2" in layout.list_replicas() for layout in repaired.list_layouts())

@@ -21,6 +21,7 @@ from qlease.protocol.assignment import assign_devices
 from qlease.protocol.catalog_api import ChangeMap, GetMapProgress, MapProgress
 from qlease.protocol.cluster_map import ClusterMap, decode_map, encode_map
 from qlease.protocol.node import Kind
+from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.map_changes import SimulatedOperator
 from qlease.verify.simulation.scenario import FIRST_MAP_CHANGE_SEED, run_seed
@@ -225,12 +226,31 @@ def test_node_without_its_cache_gets_the_map_again(cluster):
     assert cluster.cached_maps["relay-0-c0"] == cluster.cached_maps["worker-0"] == cluster.cluster_map
 
 
-def test_catalog_commits_a_map_that_only_another_node_has(cluster):
+def test_catalog_replaces_a_later_map_that_only_another_node_has(cluster):
     change_layout(cluster, spare_count=1)
     later_map = replace(cluster.cluster_map, version=10, layout=replace(cluster.layout, spare_count=2))
     cluster.simulator.hosts["relay-0-c1"].process.node.maps.adopt_map(later_map)
     cluster.simulator.run_for(2 * SECOND)
-    assert {cluster.simulator.get_node(name).state.stored_map.version for name in cluster.groups[0]} == {10}
+    assert {cluster.simulator.get_node(name).state.stored_map.version for name in cluster.groups[0]} == {11}
+    assert cluster.cached_maps["relay-0-c1"].layout.spare_count == 1
+
+
+@pytest.mark.parametrize(("protocol_version", "aborted_count"), [(9, 5), (10, 5), (10, 7)])
+def test_shard_of_an_aborted_change_gets_the_voters_of_later_maps(protocol_version, aborted_count):
+    cluster = SimulatedCluster(replace(create_cluster().layout, protocol_version=protocol_version))
+    assert cluster.wait_until_ready()
+    heal_partition = cluster.simulator.partition_network(["relay-0-c4"], cluster.groups[0])
+    send_change(cluster, coordinator_count=aborted_count, shard_count=2)
+    cluster.simulator.run_for(3 * SECOND)
+    assert get_progress(cluster).blockers == ["no answer from the new nodes relay-0-c4"]
+    send_change(cluster)
+    cluster.simulator.run_for(SECOND)
+    heal_partition()
+    for fields in ({"shard_count": 2}, {"coordinator_count": 5}):
+        change_layout(cluster, **fields)
+        for group in cluster.groups:
+            membership = cluster.simulator.get_node(cluster.find_leader(group)).replica.membership
+            assert set(membership.committed_configuration.voters) == set(group)
 
 
 def test_change_names_the_node_that_it_waits_for_and_can_be_aborted(cluster):

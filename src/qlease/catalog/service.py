@@ -193,6 +193,7 @@ class CatalogService(ReplicatedService):
             self._upgrade = UpgradeCoordinator(self.replica, self.state)
         elif is_leader:
             if ADMIN_NAME not in self.state.users:
+                self.map_controller.propose_first_map()
                 self.replica.propose(encode_command(BootstrapAdmin(self._admin_token_hash, SNAPSHOT_VERSION)))
             if self.state.layouts.fixed is None:
                 self.replica.propose(encode_command(AdoptLayout(fix_layout(self._layout))))
@@ -265,7 +266,7 @@ class CatalogService(ReplicatedService):
             case GetTestbed(version):
                 self.read(reply, lambda: self._get_testbed(version))
             case GetMap():
-                self.read(reply, lambda: encode_map(self.map_controller.maps.current))
+                self.read(reply, lambda: encode_map(self.map_controller.get_committed_map()))
             case GetMapProgress():
                 self.read(reply, self.map_controller.build_progress)
             case ChangeMap():

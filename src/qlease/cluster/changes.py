@@ -1,6 +1,7 @@
 """An operator's changes of a running cluster. The catalog carries them out, so they continue if the command ends."""
 
 import contextlib
+import secrets
 import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -9,7 +10,6 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from qlease.cluster.config import store_cached_map
 from qlease.cluster.deployment.placement import place_new_nodes
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.membership import check_remaining_replicas, describe_tolerance_change
@@ -20,6 +20,7 @@ from qlease.protocol.catalog_api import ChangeMap, GetMap, GetMapProgress, MapPr
 from qlease.protocol.cluster_map import ClusterMap, decode_map, encode_map, merge_addresses
 from qlease.protocol.layout import Layout, get_role
 from qlease.protocol.layout_changes import derive_next_layout
+from qlease.protocol.map_edits import REPAIR_DESCRIPTION, attach_change
 from qlease.protocol.versions import MAX_PROTOCOL_VERSION
 
 REQUEST_TIMEOUT_S: Final = 10.0
@@ -39,18 +40,19 @@ class ChangeWait:
 DEFAULT_WAIT: Final = ChangeWait()
 
 
-def fetch_map(cluster: ClusterHandle, timeout_s: float = REQUEST_TIMEOUT_S) -> ClusterMap:
-    """Return the catalog's map with the addresses of the cluster file, and make it that of `cluster`."""
+def query_map(cluster: ClusterHandle, timeout_s: float) -> ClusterMap:
+    """Return the map as the catalog has committed it. The cached map only says whom to ask."""
     # A restore brings back the replicas that were removed after its backup.
     removed_names = [name for name in cluster.layout.removed_replicas if get_role(name) == "catalog"]
     catalog = cluster.layout.list_catalog_replicas() + removed_names
-    cluster_map = decode_map(query_leader(cluster.directory, catalog, GetMap(), bytes, timeout_s))
-    if cluster_map.version != cluster.config.cluster_map.version:
-        # No node reads the cache of a plan, which may be that of a deployment from before its restore.
-        with contextlib.suppress(OSError):
-            store_cached_map(cluster.directory, cluster_map, replaces_later=not cluster.directory.nodes.exists())
-    cluster.reload_config()
-    return replace(cluster_map, addresses=merge_addresses(cluster.config.cluster_map.addresses, cluster_map.addresses))
+    return decode_map(query_leader(cluster.directory, catalog, GetMap(), bytes, timeout_s))
+
+
+def fetch_map(cluster: ClusterHandle, timeout_s: float = REQUEST_TIMEOUT_S) -> ClusterMap:
+    """Return the catalog's map with the addresses of the cluster file, and make it that of `cluster`."""
+    cluster.cache_map(committed := query_map(cluster, timeout_s))
+    cluster_map = cluster.config.cluster_map
+    return replace(cluster_map, addresses=merge_addresses(cluster_map.addresses, committed.addresses))
 
 
 def fetch_progress(cluster: ClusterHandle, timeout_s: float = REQUEST_TIMEOUT_S) -> MapProgress:
@@ -64,11 +66,19 @@ def request_change(
     edit_map: Callable[[ClusterMap], ClusterMap],
     wait: ChangeWait = DEFAULT_WAIT,
 ) -> ClusterMap:
-    """Return the map once `edit_map` no longer changes it. A repeated call waits for the same change."""
+    """Return the map once `edit_map` no longer changes it. A repeated call waits for the same change.
+
+    Raise `ConflictError` if that change is aborted.
+    """
     cluster.check_connection()
-    current, progress, deadline = fetch_map(cluster), MapProgress(), time.monotonic() + wait.timeout_s
+    current, monitor = fetch_map(cluster), _ProgressMonitor(cluster, description, wait)
+    awaited_ids = {change_id := secrets.token_hex(8)}
     while current.change is not None or (desired := edit_map(current)) != current:
-        if current.change and current.change.phase == "starting" and current.change.description != description:
+        if not awaited_ids.isdisjoint(current.aborted_change_ids):
+            raise ConflictError(f"the change `{description}` was aborted")
+        if current.change and current.change.description == description and current.change.change_id:
+            awaited_ids.add(current.change.change_id)
+        elif current.change and current.change.phase == "starting" and current.change.description != description:
             raise ConflictError(
                 f"the change `{current.change.description}` is in progress; wait until `cluster status` no longer "
                 "shows it, or run `cluster resize --abort`"
@@ -76,18 +86,47 @@ def request_change(
         with contextlib.suppress(UnavailableError):
             if current.change is None:
                 derive_next_layout(current.layout, desired.layout)
-                _send_change(cluster, description, _assign_addresses(cluster, current, desired))
-            previous, progress = progress, fetch_progress(cluster)
-            if progress.change is not None and progress != previous:
-                wait.report_progress(progress)
-            time.sleep(POLL_INTERVAL_S)
+                placed = _assign_addresses(cluster, current, desired)
+                _send_change(cluster, description, attach_change(current, placed, description, change_id))
+            monitor.poll_progress()
             current = fetch_map(cluster)
-        if time.monotonic() > deadline:
-            raise QleaseError(
-                f"the change `{description}` has not finished after {wait.timeout_s:g} s, and continues: "
-                f"{'; '.join(progress.blockers) or 'the catalog has not answered'}"
-            )
+        monitor.check_deadline()
     return current
+
+
+def wait_for_members(cluster: ClusterHandle, description: str, wait: ChangeWait) -> None:
+    """Return once every group has the voters of the map. A repair, or a host that is declared lost, delays that."""
+    monitor = _ProgressMonitor(cluster, description, wait)
+    while True:
+        with contextlib.suppress(UnavailableError):
+            if monitor.poll_progress().change != REPAIR_DESCRIPTION:
+                return
+            fetch_map(cluster)
+        monitor.check_deadline()
+
+
+class _ProgressMonitor:
+    def __init__(self, cluster: ClusterHandle, description: str, wait: ChangeWait) -> None:
+        self._cluster = cluster
+        self._description = description
+        self._wait = wait
+        self._deadline = time.monotonic() + wait.timeout_s
+        self._progress = MapProgress()
+
+    def poll_progress(self) -> MapProgress:
+        """Report the progress if it has changed, and sleep for `POLL_INTERVAL_S`."""
+        previous, self._progress = self._progress, fetch_progress(self._cluster)
+        if self._progress.change is not None and self._progress != previous:
+            self._wait.report_progress(self._progress)
+        time.sleep(POLL_INTERVAL_S)
+        return self._progress
+
+    def check_deadline(self) -> None:
+        if time.monotonic() > self._deadline:
+            raise QleaseError(
+                f"the change `{self._description}` has not finished after {self._wait.timeout_s:g} s, and continues: "
+                f"{'; '.join(self._progress.blockers) or 'the catalog has not answered'}"
+            )
 
 
 def abort_change(cluster: ClusterHandle) -> str:
@@ -131,12 +170,12 @@ def resize_cluster(cluster: ClusterHandle, options: ClusterOptions, wait: Change
         check_remaining_replicas(cluster, layout.resize_coordinators(count))
         wait.report_warning(describe_tolerance_change(layout.coordinator_count, count))
     old_gateways = cluster.layout.list_gateways()
+    description = f"resize {' '.join(arguments)}"
     request_change(
-        cluster,
-        f"resize {' '.join(arguments)}",
-        lambda current: replace(current, layout=resize_layout(current.layout, options)),
-        wait,
+        cluster, description, lambda current: replace(current, layout=resize_layout(current.layout, options)), wait
     )
+    if options.coordinator_count or options.shard_count:
+        wait_for_members(cluster, description, wait)
     cluster.wait_until_ready(
         [name for name in cluster.layout.list_gateways() if name not in old_gateways], wait.timeout_s
     )

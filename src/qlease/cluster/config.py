@@ -7,7 +7,7 @@ import contextlib
 import os
 from collections.abc import Callable
 from pathlib import Path
-from typing import Final
+from typing import Final, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -48,11 +48,20 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def cluster_map(self) -> ClusterMap:
-        """The map with this configuration's addresses."""
-        return replace(self.cached_map or ClusterMap(0, self.layout), addresses={} if self.is_local else self.addresses)
+        """The map with this configuration's addresses. A host from `replace-host` keeps the old one's domain."""
+        cached = self.cached_map or ClusterMap(0, self.layout)
+        if self.is_local:
+            return replace(cached, addresses={})
+        present_hosts = {address.host for address in self.addresses.values()}
+        old_hosts = ((address.host, name) for name, address in cached.addresses.items())
+        successors = {host: self.addresses[name].host for host, name in old_hosts if host not in present_hosts}
+        hosts = {successors.get(host, host): domain for host, domain in cached.hosts.items()}
+        return replace(cached, addresses=self.addresses, hosts=hosts)
 
     def with_map(self, cluster_map: ClusterMap) -> "ClusterConfig":
         """The layout's `origin` stays that of this file, so that the checks of the file see an edit."""
+        if not cluster_map.version:
+            return self
         layout = replace(cluster_map.layout, origin=self.layout.origin or self.layout)
         addresses = merge_addresses(self.addresses, cluster_map.addresses)
         return replace(self, layout=layout, addresses=addresses, cached_map=cluster_map)
@@ -70,10 +79,14 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True):
         return [f"{scheme}://{address.host}:{address.http_port}" for address in gateways]
 
     def group_nodes_by_host(self) -> dict[str, list[str]]:
-        """A spare runs even if the map lacks it, because a host that `add-host` has added gets the map through it."""
+        """A spare runs even if the map lacks its address, because an added host gets the map through it."""
         names = self.cluster_map.list_node_names()
-        if self.cached_map is None:
-            names += [name for name in self.addresses if get_role(name) == "spare" and name not in names]
+        if not (self.is_local and self.cached_map):
+            known = self.cached_map.addresses if self.cached_map else {}
+            spares = (
+                name for name, item in self.addresses.items() if get_role(name) == "spare" and item != known.get(name)
+            )
+            names += [name for name in spares if name not in names]
         nodes: dict[str, list[str]] = {}
         for name in filter(self.addresses.__contains__, names):
             nodes.setdefault(self.addresses[name].host, []).append(name)
@@ -105,6 +118,11 @@ def list_node_names(layout: Layout) -> list[str]:
 
 def read_config(path: Path) -> ClusterConfig:
     """Return the cluster file `path`, with the map that is cached in its directory."""
+    config, cluster_map = read_cluster_file(path), read_cached_map(ClusterDirectory(path.parent))
+    return config if cluster_map is None else config.with_map(cluster_map)
+
+
+def read_cluster_file(path: Path) -> ClusterConfig:
     try:
         text = path.read_text(encoding="utf-8-sig")
         version = msgspec.json.decode(text, type=_VersionHeader).version
@@ -122,8 +140,7 @@ def read_config(path: Path) -> ClusterConfig:
         raise InvalidInputError(f"{path} is not a valid cluster file: {error}{hint}") from None
     if missing_names := [name for name in list_node_names(config.layout) if name not in config.addresses]:
         raise InvalidInputError(f"{path} has no address for {missing_names[0]}")
-    cluster_map = read_cached_map(ClusterDirectory(path.parent))
-    return config if cluster_map is None else config.with_map(cluster_map)
+    return config
 
 
 def write_config(config: ClusterConfig, path: Path) -> None:
@@ -138,15 +155,22 @@ def read_cached_map(directory: ClusterDirectory) -> ClusterMap | None:
     return None if content is None else decode_map(bytes(content))
 
 
-def store_cached_map(directory: ClusterDirectory, cluster_map: ClusterMap, replaces_later: bool = False) -> None:
-    """The nodes of a host share the cache, and keep a later version unless `replaces_later`."""
+def store_cached_map(
+    directory: ClusterDirectory, cluster_map: ClusterMap, replaces: Literal["earlier", "equal", "any"] = "earlier"
+) -> None:
+    """The nodes of a host share the cache. `replaces` is the latest version of another map that is overwritten."""
     # The virtual clock imports this module, also on Windows.
     import fcntl
 
     descriptor = os.open(directory.path, os.O_RDONLY)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX)
-        if replaces_later or (cached := read_cached_map(directory)) is None or cached.version < cluster_map.version:
+        cached = None if replaces == "any" else read_cached_map(directory)
+        is_foreign = cached and cached.version == cluster_map.version and cached.identity != cluster_map.identity
+        if not cluster_map.version:
+            if replaces == "any":
+                directory.map_file.unlink(missing_ok=True)
+        elif cached is None or cached.version < cluster_map.version or (is_foreign and replaces == "equal"):
             write_file_atomically(directory.map_file, encode_checked_record(msgspec.Raw(encode_map(cluster_map))))
     finally:
         os.close(descriptor)
@@ -160,18 +184,18 @@ class AddressBook:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._file_identity = self._read_file_identity()
+        self._file_identity = self.read_file_identity()
         self.config = read_config(path)
         self.learned_epochs: dict[str, int] = {}
 
     def reload_addresses(self) -> None:
         """Read the file if it has changed. A failed read leaves the last addresses in use, and is repeated."""
         with contextlib.suppress(OSError, InvalidInputError):
-            identity = self._read_file_identity()
+            identity = self.read_file_identity()
             if identity != self._file_identity:
                 stored, known_map = read_config(self._path), self.config.cached_map
                 self.config = replace(self.config, addresses=stored.addresses)
-                if maps := [item for item in (known_map, stored.cached_map) if item is not None]:
+                if maps := [item for item in (stored.cached_map, known_map) if item is not None]:
                     self.adopt_map(max(maps, key=lambda item: item.version))
                 self._file_identity = identity
 
@@ -201,6 +225,6 @@ class AddressBook:
 
         return get_epoch
 
-    def _read_file_identity(self) -> list[tuple[int, int, int]]:
+    def read_file_identity(self) -> list[tuple[int, int, int]]:
         statuses = (path.stat() for path in (self._path, ClusterDirectory(self._path.parent).map_file) if path.exists())
         return [(status.st_ino, status.st_mtime_ns, status.st_size) for status in statuses]

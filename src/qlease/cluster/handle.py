@@ -9,7 +9,16 @@ from typing import Final, Self
 
 import msgspec
 
-from qlease.cluster.config import list_node_names, list_replica_groups, list_replicas, read_config, store_cached_map
+from qlease.cluster.config import (
+    ClusterConfig,
+    list_node_names,
+    list_replica_groups,
+    list_replicas,
+    read_cached_map,
+    read_cluster_file,
+    read_config,
+    store_cached_map,
+)
 from qlease.cluster.diagnostics.probe import GetLaterMap, GetNodeStatistics, NodeStatistics
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.group_markers import mark_group
@@ -18,7 +27,7 @@ from qlease.cluster.queries import is_gateway_ready, query_nodes
 from qlease.cluster.supervisor.control import ControlCommand, NotRunningError, ProcessStatus, send_command
 from qlease.model.errors import ConflictError, QleaseError
 from qlease.protocol import versions
-from qlease.protocol.cluster_map import decode_map
+from qlease.protocol.cluster_map import ClusterMap, decode_map
 from qlease.protocol.layout import get_coordinator, get_group_name, get_role
 from qlease.protocol.ledger_api import GetWorkerStatus, WorkerStatus
 from qlease.protocol.outage import (
@@ -87,9 +96,24 @@ class ClusterHandle:
 
     def reload_config(self) -> None:
         """Read the cluster file and the cached map again, after a change."""
-        self.config = read_config(self.directory.cluster_file)
-        self.layout = self.config.layout
-        self.urls = self.config.list_urls()
+        self._set_config(read_config(self.directory.cluster_file))
+
+    def use_map(self, cluster_map: ClusterMap) -> None:
+        """Replace the cached map in this handle, but not in its file."""
+        self._set_config(read_cluster_file(self.directory.cluster_file).with_map(cluster_map))
+
+    def cache_map(self, cluster_map: ClusterMap) -> None:
+        """Use `cluster_map`, which is authoritative, and store it if the directory is writable."""
+        if cluster_map.identity != read_config(self.directory.cluster_file).cluster_map.identity:
+            # No node reads the cache of a plan, which may be that of a deployment from before its restore.
+            with contextlib.suppress(OSError):
+                store_cached_map(self.directory, cluster_map, "equal" if self.directory.nodes.exists() else "any")
+        self.use_map(cluster_map)
+
+    def _set_config(self, config: ClusterConfig) -> None:
+        self.config = config
+        self.layout = config.layout
+        self.urls = config.list_urls()
 
     def __enter__(self) -> Self:
         return self
@@ -282,7 +306,7 @@ class ClusterHandle:
         A local cluster fails early on a lasting storage outage, or if a node stays down or keeps crashing. With
         `skips_exited`, such a node goes into `exit_reasons` instead, if the cluster can serve without it.
         """
-        names = list_node_names(self.layout) if names is None else names
+        follows_map, names = names is None, list_node_names(self.layout) if names is None else names
         deadline = time.monotonic() + timeout_s
         first_crash_counts: dict[str, int] = {}
         exit_outages: list[str] = []
@@ -312,6 +336,11 @@ class ClusterHandle:
                     message += f"; {describe_unwritable_disks(unwritable)}"
                 raise QleaseError(message)
             time.sleep(POLL_INTERVAL_S)
+            # The catalog may finish a change that the last stop has interrupted.
+            cached = read_cached_map(self.directory) if follows_map else None
+            if cached is not None and cached.version > self.config.cluster_map.version:
+                self.reload_config()
+                names = [name for name in list_node_names(self.layout) if name not in self.exit_reasons]
 
     def _update_plan_map(self) -> bool:
         """Cache the latest map of the catalog's replicas, and return whether one has answered.

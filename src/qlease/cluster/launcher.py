@@ -3,16 +3,19 @@
 import contextlib
 import os
 import shutil
+import statistics
 import subprocess
 import threading
 
 import msgspec
 
+from qlease.cluster.checked_records import load_replica_superblock
 from qlease.cluster.config import (
     CLUSTER_FILE_VERSION,
     LOOPBACK_HOST,
     ClusterConfig,
     list_replica_groups,
+    read_cached_map,
     read_config,
     store_cached_map,
     write_config,
@@ -23,6 +26,7 @@ from qlease.cluster.handle import ClusterHandle, NodeStatus, StorageOutageError
 from qlease.cluster.identity import IdentityChecker, check_data_directory
 from qlease.cluster.layout_seal import check_seal, seal_config
 from qlease.cluster.options import ClusterOptions, build_local_config, count_usable_cores, update_local_config
+from qlease.cluster.stored_map import find_later_map
 from qlease.cluster.supervisor.control import SupervisorOptions, build_supervisor_command, lock_directory
 from qlease.cluster.supervisor.ports import PortBindings
 from qlease.cluster.voter_records import carry_local_records
@@ -32,6 +36,7 @@ from qlease.model.errors import InvalidInputError
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import Layout
 from qlease.runtime.processes.controls import build_child_environment
+from qlease.storage.superblock import NO_HISTORY
 
 __all__ = ["ClusterHandle", "ClusterOptions", "NodeStatus", "open_cluster", "start_cluster"]
 
@@ -88,6 +93,8 @@ def _start_supervisor(directory: ClusterDirectory, options: ClusterOptions) -> s
             # `record_start` creates the replicas' directories, which are refused without a cluster file.
             write_config(config, directory.cluster_file)
         IdentityChecker(directory, config).record_start()
+        if config.cached_map is not None and config.cached_map != read_cached_map(directory):
+            config = _store_offline_change(directory, config)
         for group in list_replica_groups(config.layout):
             request_rebuild_of_incomplete_replicas(map(directory.get_node_directory, group))
         _renew_credentials(directory, config)
@@ -124,9 +131,12 @@ def _release_disk_space_if_low(directory: ClusterDirectory) -> None:
 def _load_or_create_config(directory: ClusterDirectory, options: ClusterOptions) -> ClusterConfig:
     if directory.cluster_file.exists():
         check_seal(stored := read_config(directory.cluster_file), directory.cluster_file, directory)
+        if stored.is_local and (cluster_map := find_later_map(directory, stored)) is not None:
+            store_cached_map(directory, cluster_map)
+            stored = stored.with_map(cluster_map)
         config = update_local_config(stored, options)
         if stored.cached_map is not None and config.layout != stored.layout:
-            config = config.with_map(_store_offline_change(directory, stored.cached_map, config.layout))
+            config = config.with_map(_build_offline_change(stored.cached_map, config.layout))
     elif directory.nodes.exists():
         raise InvalidInputError(f"{directory.nodes} exists without {directory.cluster_file.name}; restore that file")
     else:
@@ -136,16 +146,22 @@ def _load_or_create_config(directory: ClusterDirectory, options: ClusterOptions)
     return config
 
 
-def _store_offline_change(directory: ClusterDirectory, cluster_map: ClusterMap, layout: Layout) -> ClusterMap:
-    """Cache a map with `layout`. The catalog commits it, even if its log has one version that no node has received."""
+def _build_offline_change(cluster_map: ClusterMap, layout: Layout) -> ClusterMap:
+    """Return a map with `layout`. Its version exceeds the catalog's, even if an unread replica has one more."""
     if cluster_map.change is not None:
         raise InvalidInputError(
             f"the change `{cluster_map.change.description}` is in progress; start the cluster without options first"
         )
-    store_cached_map(
-        directory, cluster_map := msgspec.structs.replace(cluster_map, version=cluster_map.version + 2, layout=layout)
-    )
-    return cluster_map
+    return msgspec.structs.replace(cluster_map, version=cluster_map.version + 2, layout=layout)
+
+
+def _store_offline_change(directory: ClusterDirectory, config: ClusterConfig) -> ClusterConfig:
+    """Cache the map of `config` in the catalog's history, which makes its leader commit it."""
+    paths = map(directory.get_node_directory, config.layout.list_catalog_replicas())
+    history_ids = [history_id for path in paths if (history_id := load_replica_superblock(path).history_id)]
+    cluster_map = msgspec.structs.replace(config.cluster_map, history_id=statistics.mode(history_ids or [NO_HISTORY]))
+    store_cached_map(directory, cluster_map)
+    return config.with_map(cluster_map)
 
 
 def _renew_credentials(directory: ClusterDirectory, config: ClusterConfig) -> None:

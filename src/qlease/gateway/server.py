@@ -41,6 +41,7 @@ async def run_gateway(
     gateway = Gateway(maps.current.layout, client, pool, options)
     gateway.apply_map(maps.current, tuple(list_urls()))
     maps.subscribe(lambda cluster_map: gateway.apply_map(cluster_map, tuple(list_urls())))
+    gateway.authenticator.request_map_confirmation = maps.request_confirmation
     client.serve_requests(AggregatedRead, gateway.answer_read)
     try:
         await gateway.start_compilers()

@@ -152,11 +152,15 @@ class LedgerService(ReplicatedService):
         self._layout_guard = LayoutGuard(layout)
         self._layout_guard.check_history(self.state.layouts.history)
         self._map = ClusterMap(0, layout.origin or layout)
+        self._is_map_confirmed = False
 
     def follow_maps(self, maps: MapFollower) -> None:
         self.follow_members(maps, self._choose_members)
         maps.subscribe(self.apply_map)
-        maps.is_committed = lambda: self._leases is not None and not self._has_uncommitted_map()
+        maps.subscribe_confirmed(self._confirm_map)
+        maps.is_committed = lambda: (
+            self._leases is not None and not (self._has_uncommitted_map() or self._has_abandoned_data())
+        )
 
     def apply_map(self, cluster_map: ClusterMap) -> None:
         self._map, self.state.layouts.local = cluster_map, cluster_map.layout
@@ -164,7 +168,18 @@ class LedgerService(ReplicatedService):
         timeouts = compute_timeouts(self.state.testbed, self.state.layout.settings)
         self.replica.election_timeout_ns, self.replica.max_load_grace_ns = timeouts.election_ns, timeouts.max_grace_ns
         if self._leases is not None:
+            self._leases.recovery.layouts = cluster_map.list_layouts()
+
+    def _confirm_map(self, cluster_map: ClusterMap) -> None:
+        self._is_map_confirmed = True
+        self.replica.recovery.is_new_group = get_node_index(self.environment.name) >= cluster_map.layout.shard_count
+        if self._leases is not None:
             self._propose_map()
+
+    def _has_abandoned_data(self) -> bool:
+        """Return whether this shard is not in service yet, but has been in a history that a restore has abandoned."""
+        committed, shard = self.state.layouts.history.shard_map, get_node_index(self.environment.name)
+        return committed is not None and self._map.layout.shard_count <= shard < committed.shard_count
 
     def _list_replicas(self, shard: int) -> list[str]:
         return self._map.layout.list_ledger_replicas(shard)
@@ -182,7 +197,7 @@ class LedgerService(ReplicatedService):
     def _propose_map(self) -> None:
         assert self._leases is not None
         self._leases.recovery.layouts = self._map.list_layouts() if self._map.version else [self.state.layout]
-        if self._has_uncommitted_map():
+        if self._is_map_confirmed and self._has_uncommitted_map() and not self._has_abandoned_data():
             self._leases.batcher.propose_reports()
             self.replica.propose(encode_command(extract_shard_map(self._map.layout, self._map.credential_version)))
 

@@ -5,7 +5,7 @@ stops the old nodes. See journal/cluster-map.md.
 """
 
 from collections.abc import Mapping
-from typing import Any, Literal
+from typing import Any, Final, Literal
 
 import msgspec
 
@@ -13,6 +13,9 @@ from qlease.model.settings import Settings
 from qlease.protocol.layout import Layout, get_coordinator, get_group_name, get_role
 from qlease.protocol.quorum import MembershipStatus
 from qlease.protocol.versions import FIRST_GATED_VERSION
+
+# A node with this version in its `MapStatus` may have a map of another history. The catalog sends it the present one.
+UNKNOWN_VERSION: Final = -1
 
 
 class Address(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -30,11 +33,18 @@ class Address(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 class MapChange(msgspec.Struct, frozen=True):
-    """`other_layout` is the next layout while `starting`, and the previous one while `switching`."""
+    """`other_layout` is the next layout while `starting`, and the previous one while `switching`.
+
+    The command that began the change has drawn `change_id`. An abort restores `former_hosts`, and the
+    `former_addresses` of the nodes that the change has moved. Release 0.7.0 omits these three fields.
+    """
 
     description: str
     phase: Literal["starting", "switching"]
     other_layout: Layout
+    change_id: str = ""
+    former_addresses: dict[str, Address] = {}
+    former_hosts: dict[str, int | None] | None = None
 
 
 class ClusterMap(msgspec.Struct, frozen=True):
@@ -42,6 +52,11 @@ class ClusterMap(msgspec.Struct, frozen=True):
 
     `hosts` has the failure domain of each host that `add-host` has added: a coordinator, or None.
     An added shard rejects callers whose credentials are older than `credential_version`.
+
+    `history_id` is that of the catalog's log which has committed the map. A restore and a forced recovery begin another
+    history, whose versions cannot be compared with the abandoned ones. A repair has replaced the
+    `outgoing_replicas`, which run until their groups have removed them. `aborted_change_ids` has the most recent ones.
+    Release 0.7.0 omits these three fields.
     """
 
     version: int
@@ -50,6 +65,13 @@ class ClusterMap(msgspec.Struct, frozen=True):
     hosts: dict[str, int | None] = {}
     change: MapChange | None = None
     credential_version: int = 0
+    history_id: int = 0
+    outgoing_replicas: tuple[str, ...] = ()
+    aborted_change_ids: tuple[str, ...] = ()
+
+    @property
+    def identity(self) -> tuple[int, int]:
+        return self.version, self.history_id
 
     @property
     def target_layout(self) -> Layout:
@@ -60,19 +82,27 @@ class ClusterMap(msgspec.Struct, frozen=True):
         return [self.layout] if self.change is None else [self.layout, self.change.other_layout]
 
     def get_node_layout(self, name: str) -> Layout:
-        """Return the layout to build a node from. For a replica that a change adds or removes, that is the other."""
-        if self.change and get_role(name) in ("catalog", "ledger") and name not in self.layout.list_node_names():
-            return self.change.other_layout
-        return self.layout
+        """Return the layout to build a node from. For a replica, that is one in which it is a member."""
+        if get_role(name) not in ("catalog", "ledger"):
+            return self.layout
+        layouts = self.list_layouts()
+        if name in self.outgoing_replicas:
+            layouts = [
+                msgspec.structs.replace(item, removed_replicas=tuple(sorted({*item.removed_replicas} - {name})))
+                for item in layouts
+            ]
+        return next((layout for layout in layouts if name in layout.list_replicas()), layouts[-1])
 
     def list_node_names(self) -> list[str]:
         """Return the nodes that must run."""
-        return list(dict.fromkeys(name for layout in self.list_layouts() for name in layout.list_node_names()))
+        names = (name for layout in self.list_layouts() for name in layout.list_node_names())
+        return list(dict.fromkeys([*names, *self.outgoing_replicas]))
 
     def list_replica_groups(self) -> list[list[str]]:
-        """Return each group's replicas in both layouts."""
+        """Return each group's replicas in both layouts, and its outgoing ones."""
         groups: dict[str, list[str]] = {}
-        for name in dict.fromkeys(name for layout in self.list_layouts() for name in layout.list_replicas()):
+        names = (name for layout in self.list_layouts() for name in layout.list_replicas())
+        for name in dict.fromkeys([*names, *self.outgoing_replicas]):
             groups.setdefault(get_group_name(name), []).append(name)
         return list(groups.values())
 
@@ -86,24 +116,28 @@ class ClusterMap(msgspec.Struct, frozen=True):
 
 
 class MapProbe(msgspec.Struct, frozen=True, tag=True):
-    """The catalog asks for a node's `MapStatus`. `encoded_map` is sent to a node that lacks `version`."""
+    """The catalog asks for a node's `MapStatus`. `encoded_map` is sent to a node that lacks `version`.
+
+    The probes of the catalog's leader and of a forced recovery are authoritative. Release 0.7.0 sends no `history_id`.
+    """
 
     version: int
     encoded_map: bytes | None = None
+    history_id: int | None = None
+    is_authoritative: bool = False
 
 
 class MapStatus(msgspec.Struct, frozen=True, tag=True):
     """A node runs with map `version`. With `is_committed`, it leads a shard whose log has that map's values too.
 
-    `encoded_map` is sent to a catalog that has an earlier version, as after a forced recovery.
-    The leader of a group reports its `membership`.
+    The leader of a group reports its `membership`. Release 0.7.0 sends no `history_id`.
     """
 
     version: int
     max_protocol_version: int
     is_committed: bool = False
-    encoded_map: bytes | None = None
     membership: MembershipStatus | None = None
+    history_id: int | None = None
 
 
 class CommitMap(msgspec.Struct, frozen=True, tag=True):

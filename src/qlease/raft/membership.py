@@ -20,6 +20,8 @@ class Membership:
         self.lost_names: set[str] = set()
         # Whether a peer has shown that the removal of this replica is committed.
         self.is_removed = False
+        # False while the target is from a cached map that may be of an abandoned history. It then only adds electors.
+        self.is_target_confirmed = True
         self._storage = storage
         self._target_version = -1
         self.set_target(members, 0, preferred_leader)
@@ -65,8 +67,12 @@ class Membership:
             self._target, self._target_version, self._preferred_leader = tuple(members), version, preferred_leader
 
     def list_target(self) -> tuple[str, ...]:
+        return self._list_target(self.is_target_confirmed)
+
+    def _list_target(self, includes_map: bool) -> tuple[str, ...]:
         configuration = self.configuration
-        names = self._target if self._target_version > configuration.target_version else configuration.target
+        is_map_later = includes_map and self._target_version > configuration.target_version
+        names = self._target if is_map_later else configuration.target
         return tuple(name for name in names if name not in configuration.removed and name not in self.lost_names)
 
     def list_electorate(self) -> list[str]:
@@ -76,7 +82,7 @@ class Membership:
         one is overwritten. The target adds the members that an old disk does not know of.
         """
         configuration = self.configuration
-        names = (*configuration.members, *self.committed_configuration.members, *self.list_target())
+        names = (*configuration.members, *self.committed_configuration.members, *self._list_target(includes_map=True))
         if configuration.index > self._storage.log.commit_index:
             names += self.get_configuration(configuration.index - 1).members
         return list(dict.fromkeys(names))
@@ -94,7 +100,7 @@ class Membership:
                 return replace(
                     planned,
                     target=self.list_target(),
-                    target_version=max(planned.target_version, self._target_version),
+                    target_version=max(planned.target_version, self._target_version * self.is_target_confirmed),
                     history_id=self._storage.superblock.history_id,
                     index=self._storage.log.last_index + 1,
                 )

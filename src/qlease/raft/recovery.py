@@ -51,6 +51,8 @@ class Recovery:
         self.groups: Sequence[Sequence[str]] = [member.membership.founding_members]
         # Whether something outside the replica's directory shows that its group has had data.
         self.has_had_data = False
+        # Whether the catalog says that the group is being added. Any earlier one of its name is then abandoned.
+        self.is_new_group = False
         self._member = member
         self._leave_history = leave_history
         self._expiry_ns = max(_MIN_EXPIRY_NS, 10 * member.election_timeout_ns)
@@ -72,7 +74,7 @@ class Recovery:
     def is_erased(self) -> bool:
         """Whether the replica has lost all data of a group that had some. It then supports no empty leader."""
         member = self._member
-        if member.storage.superblock.status != Status.EMPTY:
+        if member.storage.superblock.status != Status.EMPTY or self.is_new_group:
             return False
         return (self.has_had_data or member.membership.has_replacement) and member.is_blank
 

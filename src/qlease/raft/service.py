@@ -148,7 +148,12 @@ class ReplicatedService:
             members, preferred_leader = choose_members(cluster_map)
             self.replica.membership.set_target(members, cluster_map.version, preferred_leader)
 
+        def confirm_target(cluster_map: ClusterMap) -> None:
+            self.replica.membership.is_target_confirmed = True
+
+        self.replica.membership.is_target_confirmed = False
         maps.subscribe(set_target)
+        maps.subscribe_confirmed(confirm_target)
         maps.describe_membership = lambda: self.replica.describe_membership() if self.replica.is_leader else None
 
     def commit(self, command: bytes, reply: Reply) -> None:

@@ -49,6 +49,7 @@ class _WorkerEnvironment:
         self.read_wall_clock = host.read_wall_clock
         self._transmit = host.send if name == host.name else partial(host.send_as, name, host.owners[name].epoch)
         self._prefix = encode_generation(generation)
+        self._maps = host.maps
 
     def send(self, destination: str, payload: bytes) -> None:
         self._transmit(
@@ -57,7 +58,8 @@ class _WorkerEnvironment:
 
     def deliver_payload(self, node: Node, sender: str, payload: bytes) -> None:
         if payload[0] == Kind.GENERATION:
-            if self._prefix and payload.startswith(self._prefix):
+            # An abandoned history may have used the same generation for other devices.
+            if self._prefix and payload.startswith(self._prefix) and self._maps.request_confirmation():
                 node.handle_message(sender, payload[len(self._prefix) :])
         elif not (self._prefix and (payload[0] == Kind.GRANT or get_role(sender) == "worker")):
             node.handle_message(sender, payload)

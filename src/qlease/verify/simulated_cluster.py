@@ -16,6 +16,7 @@ from qlease.catalog.regional.node import create_scheduler_node
 from qlease.catalog.service import CatalogService
 from qlease.catalog.status import ClusterStatus
 from qlease.cluster.config import list_replica_groups
+from qlease.cluster.deployment.placement import place_layout
 from qlease.cluster.deployment.repair import plan_repair
 from qlease.compiler.context import build_compile_context
 from qlease.compiler.pipeline import compile_submission
@@ -384,11 +385,23 @@ class SimulatedCluster:
             (maps := MapFollower(process, layout)).intercept_messages(node)
             if hasattr(node, "apply_map"):
                 maps.subscribe(node.apply_map)
+            if hasattr(node, "await_confirmation"):
+                node.await_confirmation(maps)
         else:
             maps = (node := self._create_router(process, layout)).maps
         maps.adopt_map(cluster_map)
         maps.subscribe(partial(self._store_map, process.name))
+        maps.restart_with_map = partial(self._restart_node_with_map, process)
         return cast(Node, node)
+
+    def _restart_node_with_map(self, process: Process, cluster_map: ClusterMap) -> None:
+        def restart_node() -> None:
+            if process.is_alive:
+                self.kill_node(process.name)
+                self.start_node(process.name)
+
+        self._store_map(process.name, cluster_map)
+        self.simulator.schedule(max(process.local_time_ns, self.time_ns), restart_node)
 
     def _create_router(self, process: Process, layout: Layout) -> Router:
         role, types = get_role(process.name), self._node_types
@@ -414,6 +427,7 @@ class SimulatedCluster:
         arguments = (layout, storage, hash_token("admin"))
         catalog = CatalogNode(process, layout, lambda environment: types.catalog(environment, *arguments))
         catalog.node.map_controller.plan_repair = plan_repair if self._addresses else None
+        catalog.node.map_controller.place_nodes = place_layout if self._addresses else None
         return catalog
 
     def _schedule_disk_job(self, process: Process, callback: Callable[[], None]) -> None:

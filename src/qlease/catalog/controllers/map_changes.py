@@ -1,6 +1,7 @@
 """Sends the cluster map to every node, and takes a change through its phases. See journal/cluster-map.md.
 
-A change is stored in the map, so any leader continues it.
+A change is stored in the map, so any leader continues it. The log is the only source of the map. A node that has a
+version of an abandoned history gets the log's map under a later version; see journal/map-authority.md.
 """
 
 import logging
@@ -15,10 +16,21 @@ from qlease.model.errors import ConflictError, SupersededError
 from qlease.model.testbed import TestbedSpec
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.catalog_api import ChangeMap, MapProgress
-from qlease.protocol.cluster_map import ClusterMap, CommitMap, MapChange, MapProbe, MapStatus, decode_map, encode_map
+from qlease.protocol.cluster_map import (
+    UNKNOWN_VERSION,
+    Address,
+    ClusterMap,
+    CommitMap,
+    MapChange,
+    MapProbe,
+    MapStatus,
+    decode_map,
+    encode_map,
+)
 from qlease.protocol.layout import Layout, get_group_name, get_node_index, get_role
 from qlease.protocol.layout_changes import derive_next_layout
 from qlease.protocol.layout_history import AddTestbed, TestbedVersion
+from qlease.protocol.map_edits import REPAIR_DESCRIPTION, replace_members, undo_change
 from qlease.protocol.node import Kind, encode_payload
 from qlease.protocol.quorum import MembershipStatus
 from qlease.raft.replica import Replica
@@ -42,6 +54,8 @@ _MAX_LISTED_NODE_COUNT: Final = 10
 
 # Takes the map, the seconds of silence of each node that does not answer, and the report of each group's leader.
 RepairPlanner = Callable[[ClusterMap, Mapping[str, float], Mapping[str, MembershipStatus]], ClusterMap | None]
+# Takes the map and the next layout, and returns the addresses with one for each new node.
+NodePlacer = Callable[[ClusterMap, Layout], dict[str, Address]]
 
 _logger = logging.getLogger(__name__)
 
@@ -54,8 +68,9 @@ class MapController:
     ) -> None:
         self.maps = maps
         self.statuses: dict[str, MapStatus] = {}
-        # A deployment sets this. Its nodes are then probed even if the map has never changed.
+        # A deployment sets these two. Its nodes are then probed even if the map has never changed.
         self.plan_repair: RepairPlanner | None = None
+        self.place_nodes: NodePlacer | None = None
         self._replica = replica
         self._environment = replica.environment
         self._state = state
@@ -67,15 +82,16 @@ class MapController:
         self._planned_repair: ClusterMap | None = None
         self._names = maps.current.list_node_names()
         self._encoded_map = b""
+        self._committed_map = ClusterMap(0, maps.current.layout.origin or maps.current.layout)
+        # The highest version that a node has reported, and that was later than this replica's.
+        self._max_foreign_version = 0
         # By node, the tick of the first unanswered probe.
         self._probe_ticks: dict[str, int] = {}
         maps.handle_status = self._handle_status
         maps.subscribe(self._handle_map)
 
     def advance(self) -> int:
-        now_ns, stored = self._environment.read_clock(), self._state.stored_map
-        if stored.version > self.maps.current.version:
-            self.maps.adopt_map(decode_map(stored.encoded_map))
+        now_ns, committed = self._environment.read_clock(), self.get_committed_map()
         is_needed = self.maps.current.version or self.plan_repair
         if not is_needed or self._replica.leader not in (None, self._environment.name):
             self.statuses.clear()
@@ -84,41 +100,102 @@ class MapController:
             return now_ns + 60 * SECOND
         if now_ns >= self._next_tick_ns:
             self._next_tick_ns, self._tick = now_ns + self._tick_ns, self._tick + 1
-            self._probe_nodes()
+            is_current = self.maps.current.identity == committed.identity
+            if is_current or not self._replica.is_leader:
+                self._probe_nodes()
             if (leader := self._get_leader()) is not None and not self._is_proposing:
+                if not self._is_map_reconciled():
+                    self._reconcile_map()
+                    return self._next_tick_ns
+                self._stop_outgoing_replicas()
                 self._continue_change(leader)
                 if self._tick % _CYCLE_TICKS == 0 and not self._is_proposing:
-                    self._repair_host()
+                    self._repair_groups()
         return self._next_tick_ns
+
+    def get_committed_map(self) -> ClusterMap:
+        """Return the map of the applied log, after offering it to this node. At version 0 it is the cluster file's."""
+        stored, is_leader = self._state.stored_map, self._replica.is_leader
+        if stored.version > self._committed_map.version:
+            self._committed_map = decode_map(stored.encoded_map)
+        if stored.version:
+            self.maps.offer_map(self._committed_map, is_authoritative=is_leader)
+        if self.maps.current.identity != self._committed_map.identity:
+            return self._committed_map
+        if is_leader:
+            self.maps.confirm_map()
+        return self.maps.current
+
+    def propose_first_map(self) -> None:
+        """Begin an empty log with this node's map. The other groups may have outlived the catalog's data."""
+        if self.maps.current.version > self._state.stored_map.version:
+            self.propose_map(self.maps.current)
 
     def is_silent(self, name: str) -> bool:
         return self._tick - self._probe_ticks.get(name, self._tick) >= _SILENT_TICKS
 
     def build_progress(self) -> MapProgress:
         if (change := (current := self.maps.current).change) is None:
-            blockers = [*self._describe_unsettled_groups(self._list_groups())]
-            return MapProgress(current.version, *(("repair", "switching", blockers) if blockers else ()))
+            blockers = [*self._describe_unsettled_groups(groups := self._list_groups())]
+            blockers += _describe_nodes("declared lost and not yet replaced:", self._list_lost_members(groups))
+            return MapProgress(current.version, *((REPAIR_DESCRIPTION, "switching", blockers) if blockers else ()))
         return MapProgress(current.version, change.description, change.phase, [*self._list_blockers(current, change)])
 
     def begin_change(self, request: ChangeMap) -> None:
-        """Propose the first map of `request`. It replaces a change that is still `starting`."""
-        current, desired = self.maps.current, decode_map(request.encoded_map)
+        """Propose the first map of `request`. A request for the present layout aborts a change that is `starting`."""
+        current, desired = self.get_committed_map(), decode_map(request.encoded_map)
         self._state.authorize_caller(request.caller_token_hash)
-        if self._is_proposing or desired.version != current.version:
+        if self._is_proposing or desired.version != current.version or not self._is_map_reconciled():
             raise SupersededError(f"the cluster map is no longer at version {desired.version}")
-        if current.change is not None and current.change.phase != "starting":
-            raise ConflictError(f"the change `{current.change.description}` is in progress; wait until it has finished")
-        if current.target_layout.testbed_version != current.layout.testbed_version:
-            raise ConflictError("a version of the testbed cannot be withdrawn; update the testbed again afterwards")
+        if current.change is not None:
+            if current.change.phase != "starting" or desired.layout != current.layout:
+                raise ConflictError(
+                    f"the change `{current.change.description}` is in progress; wait until it has finished"
+                )
+            if _updates_testbed(current):
+                raise ConflictError("a version of the testbed cannot be withdrawn; update the testbed again afterwards")
+            self.propose_map(undo_change(current))
+            return
         load_policy(desired.layout.settings.placement)
         self._check_unfinished_programs(current.layout.public_testbed, desired.layout.public_testbed)
-        layout = derive_next_layout(current.layout, desired.layout)
-        change = None if layout == current.layout else MapChange(request.description, "starting", layout)
-        self.propose_map(replace(current, addresses=desired.addresses, hosts=desired.hosts, change=change))
+        layout, addresses = derive_next_layout(current.layout, desired.layout), desired.addresses
+        change = replace(desired.change or MapChange(request.description, "starting", layout), other_layout=layout)
+        if self.place_nodes is not None and layout.testbed_version != current.layout.testbed_version:
+            # A gateway requests this change, and it does not choose hosts.
+            addresses = self.place_nodes(replace(current, addresses=addresses), layout)
+        self.propose_map(
+            replace(
+                current, addresses=addresses, hosts=desired.hosts, change=None if layout == current.layout else change
+            )
+        )
 
     def propose_map(self, cluster_map: ClusterMap) -> None:
-        """Commit `cluster_map` as the version after its own, unless another one has that version by then."""
-        self._propose_exact_map(replace(cluster_map, version=cluster_map.version + 1))
+        """Commit `cluster_map` in this replica's history, under a version that no node is known to have."""
+
+        def finish(_: object = None) -> None:
+            self._is_proposing, self._next_tick_ns = False, self._environment.read_clock()
+
+        version = 1 + max(cluster_map.version, self.maps.current.version, self._max_foreign_version)
+        encoded_map = encode_map(replace(cluster_map, version=version, history_id=self._get_history_id()))
+        self._is_proposing = True
+        command = CommitMap(version, encoded_map, cluster_map.layout.protocol_version)
+        self._replica.propose(encode_command(command), finish, finish)
+
+    def _get_history_id(self) -> int:
+        return self._replica.storage.superblock.history_id
+
+    def _is_map_reconciled(self) -> bool:
+        """Return whether this node has the log's map, which is of the present history and replaces every node's."""
+        version, history_id = identity = self._committed_map.identity
+        is_own_history = not version or history_id == self._get_history_id()
+        return is_own_history and identity == self.maps.current.identity and version >= self._max_foreign_version
+
+    def _reconcile_map(self) -> None:
+        """Only `cluster up` and a forced recovery write a map of the present history that the log lacks."""
+        committed, current = self.get_committed_map(), self.maps.current
+        is_operators = current.history_id == self._get_history_id() and current.version > committed.version
+        _logger.info("committing version %d of the map again", (current if is_operators else committed).version)
+        self.propose_map(current if is_operators else committed)
 
     def _check_unfinished_programs(self, present: TestbedSpec, desired: TestbedSpec) -> None:
         """Raise `ConflictError` if a program could not continue on the devices of `desired`."""
@@ -135,14 +212,6 @@ class MapController:
                     "wait until it has finished, or cancel it"
                 )
 
-    def _propose_exact_map(self, cluster_map: ClusterMap) -> None:
-        def finish(_: object = None) -> None:
-            self._is_proposing, self._next_tick_ns = False, self._environment.read_clock()
-
-        self._is_proposing = True
-        command = CommitMap(cluster_map.version, encode_map(cluster_map), cluster_map.layout.protocol_version)
-        self._replica.propose(encode_command(command), finish, finish)
-
     def _handle_map(self, cluster_map: ClusterMap) -> None:
         names, self._names = self._names, cluster_map.list_node_names()
         self._encoded_map, self._ready_tick_count = encode_map(cluster_map), 0
@@ -154,6 +223,13 @@ class MapController:
         self._probe_ticks = {name: self._probe_ticks[name] for name in self._names if name in self._probe_ticks}
 
     def _handle_status(self, sender: str, status: MapStatus) -> None:
+        version, history_id = self.maps.current.identity
+        if status.version == UNKNOWN_VERSION and self._replica.is_leader and self._is_map_reconciled():
+            # The node has asked for a probe, and serves nothing until then.
+            self._send_probe(sender, has_map=True)
+        elif status.version > version or (status.version == version and status.history_id not in (None, history_id)):
+            self._max_foreign_version = max(self._max_foreign_version, status.version)
+            status = MapStatus(UNKNOWN_VERSION, status.max_protocol_version)
         self.statuses[sender] = status
         self._probe_ticks.pop(sender, None)
 
@@ -175,14 +251,13 @@ class MapController:
 
     def _send_probe(self, name: str, has_map: bool) -> None:
         self._probe_ticks.setdefault(name, self._tick)
-        probe = MapProbe(self.maps.current.version, self._encoded_map if has_map else None)
+        version, history_id = identity = self.maps.current.identity
+        is_authoritative = self._replica.is_leader and identity == self._committed_map.identity
+        probe = MapProbe(version, self._encoded_map if has_map and version else None, history_id, is_authoritative)
         self._environment.send(name, encode_payload(Kind.MAP, probe))
 
     def _continue_change(self, leader: CatalogLeader) -> None:
         change = (current := self.maps.current).change
-        if self._state.stored_map.version < current.version:
-            # `cluster up` has written this map, or the log has lost it in a forced recovery.
-            self._propose_exact_map(current)
         if (target := current.target_layout).testbed_version == self._state.layouts.last_version + 1:
             devices = (
                 target.testbed,
@@ -193,6 +268,10 @@ class MapController:
             )
             self._replica.propose(encode_command(AddTestbed(TestbedVersion(target.testbed_version, *devices))))
         if change is None or self._is_proposing:
+            return
+        if self.place_nodes is not None and not current.addresses.keys() >= set(target.list_node_names()):
+            # Release 0.7.0 has begun a testbed update without hosts for the new schedulers.
+            self.propose_map(replace(current, addresses=self.place_nodes(current, target)))
             return
         self._ready_tick_count = 0 if any(self._list_blockers(current, change)) else self._ready_tick_count + 1
         has_old_heralds = change.phase == "switching" and _moves_heralds(current.layout, change.other_layout)
@@ -212,8 +291,19 @@ class MapController:
         switching = replace(change, phase="switching", other_layout=current.layout)
         self.propose_map(replace(current, layout=layout, change=switching))
 
-    def _repair_host(self) -> None:
+    def _stop_outgoing_replicas(self) -> None:
+        if not (names := self.maps.current.outgoing_replicas):
+            return
+        settled_groups = {group for group, report in self._list_groups().items() if report.is_settled}
+        if settled_groups.issuperset(map(get_group_name, names)):
+            _logger.info("finished the repair: %s have left their groups", ", ".join(names))
+            self.propose_map(replace(self.maps.current, outgoing_replicas=()))
+
+    def _repair_groups(self) -> None:
         if self.plan_repair is None:
+            if names := sorted(self._list_lost_members(self._list_groups())):
+                _logger.warning("replacing %s, which their groups have removed", ", ".join(names))
+                self.propose_map(replace_members(self.maps.current, names))
             return
         silences_s = {
             name: max(self._tick - self._probe_ticks.get(name, self._tick), 1) * _TICK_NS / SECOND
@@ -250,7 +340,13 @@ class MapController:
     def _describe_unsettled_groups(self, groups: Mapping[str, MembershipStatus]) -> Iterator[str]:
         yield from _describe_nodes("catching up:", {name for item in groups.values() for name in item.learners})
         names = {name for item in groups.values() for name in item.voters if name not in item.target}
-        yield from _describe_nodes("not yet removed:", names)
+        yield from _describe_nodes("not yet removed:", names.union(self.maps.current.outgoing_replicas))
+
+    def _list_lost_members(self, groups: Mapping[str, MembershipStatus]) -> set[str]:
+        """Return the replicas of the layout that their `groups` will not take, because they have removed that name."""
+        layout = self.maps.current.layout
+        names = (name for name in layout.list_replicas() if get_group_name(name) in groups)
+        return {name for name in names if name not in groups[get_group_name(name)].target}
 
     def _list_blockers(self, current: ClusterMap, change: MapChange) -> Iterator[str]:
         """Describe each condition of the next phase that does not hold yet."""
@@ -259,6 +355,9 @@ class MapController:
         if change.phase == "starting":
             # A spare may be on a host that is not deployed yet.
             new_names = {name for name in self._names if get_role(name) != "spare"} - set(layout.list_node_names())
+            if _updates_testbed(current):
+                # Nothing aborts this change, and a region needs only one of its schedulers.
+                new_names = {name for name in new_names if not self.is_silent(name)}
             yield from _describe_nodes("no answer from the new nodes", new_names - statuses.keys())
             if other.protocol_version != layout.protocol_version:
                 able_names = {
@@ -283,13 +382,22 @@ class MapController:
             names = {name for name in layout.list_node_names() if not self.is_silent(name)}
             yield from _describe_nodes("the map has not reached", names - statuses.keys())
             if groups := set(map(get_group_name, set(layout.list_replicas()) ^ set(other.list_replicas()))):
-                yield from self._describe_unsettled_groups(reports := self._list_groups())
+                reports = {group: report for group, report in self._list_groups().items() if group in groups}
+                yield from self._describe_unsettled_groups(reports)
+                # A dead host's successor may need `add-host`, which waits for this change. The command waits for both.
+                names = self._list_lost_members(reports)
+                names = {name for name in names if self.plan_repair is None or not self.is_silent(name)}
+                yield from _describe_nodes("not yet replaced:", names)
                 groups -= {group for group, report in reports.items() if report.is_settled}
                 yield from _describe_nodes("the new members are not committed in", groups)
         if _moves_heralds(layout, other):
             shards = {get_node_index(name) for name, status in statuses.items() if status.is_committed}
             missing = {f"ledger-{shard}" for shard in range(current.target_layout.shard_count) if shard not in shards}
             yield from _describe_nodes("no leader has committed the map in", missing)
+
+
+def _updates_testbed(cluster_map: ClusterMap) -> bool:
+    return cluster_map.target_layout.testbed_version != cluster_map.layout.testbed_version
 
 
 def _moves_heralds(layout: Layout, other: Layout) -> bool:

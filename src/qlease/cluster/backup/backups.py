@@ -12,9 +12,24 @@ from typing import Final
 
 import msgspec
 
-from qlease.cluster.backup.replica_copy import copy_running_group, copy_stopped_group, verify_copy
+from qlease.cluster.backup.replica_copy import (
+    CATCH_UP_TIMEOUT_S,
+    copy_running_group,
+    copy_stopped_group,
+    remove_reader_files,
+    verify_copy,
+)
+from qlease.cluster.changes import fetch_map
 from qlease.cluster.checked_records import load_replica_superblock, update_replica_superblock
-from qlease.cluster.config import ClusterConfig, list_peers, list_replica_groups, list_replicas, read_config
+from qlease.cluster.config import (
+    ClusterConfig,
+    list_peers,
+    list_replica_groups,
+    list_replicas,
+    read_cached_map,
+    read_config,
+    store_cached_map,
+)
 from qlease.cluster.credentials import create_cluster_secret
 from qlease.cluster.deployment.inventory import list_own_hosts, normalize_host_name
 from qlease.cluster.directory import LOST_AND_FOUND, ClusterDirectory, prepare_output_directory
@@ -23,8 +38,10 @@ from qlease.cluster.identity import IdentityChecker, claim_host_directory
 from qlease.cluster.node.process_events import GetProcessEvents, ProcessEvent, encode_events
 from qlease.cluster.node.trace_file import mark_lost_trace
 from qlease.cluster.queries import query_nodes
+from qlease.cluster.stored_map import find_later_map, read_stored_map
 from qlease.cluster.supervisor.control import NotRunningError, lock_directory
-from qlease.model.errors import ConflictError, InvalidInputError
+from qlease.model.errors import ConflictError, InvalidInputError, QleaseError
+from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import get_group_name
 from qlease.raft.backup import list_restored_fields
 from qlease.runtime.runner import PROBE_PREFIX
@@ -64,17 +81,24 @@ def create_backup(cluster: ClusterHandle, output_path: Path) -> list[str]:
             if cluster.directory.lock_file.exists() or os.access(cluster.data_directory, os.W_OK):
                 stack.enter_context(lock_directory(cluster.directory))
             supervised_names = None
-        names, cluster = [], ClusterHandle(cluster.directory)
+        cluster = ClusterHandle(cluster.directory)
+        if supervised_names is not None:
+            _fetch_catalog_map(cluster)
+        elif (cluster_map := find_later_map(cluster.directory, cluster.config)) is not None:
+            cluster.use_map(cluster_map)
+        names, groups = [], list_replica_groups(cluster.layout)
         # The catalog is last, so it knows the owner of every program in the shards.
-        for group in reversed(list_replica_groups(cluster.layout)):
+        for group in reversed(groups):
             if supervised_names is None:
                 names.append(copy_stopped_group(cluster, group, backup))
-            elif local_names := [name for name in group if name in supervised_names]:
+            elif local_names := _list_local_members(cluster.config, group, supervised_names):
                 names.append(copy_running_group(cluster, group, local_names, backup))
         if not names:
             raise InvalidInputError(f"{cluster.data_directory} holds no replica; back up a coordinator's hosts")
         _copy_cluster_files(cluster.directory, backup)
-        _check_map_is_unchanged(cluster, read_config(backup.cluster_file))
+        if not _cache_copied_map(backup):
+            store_cached_map(backup, _fetch_catalog_map(cluster))
+        _check_groups_are_unchanged(groups, read_config(backup.cluster_file))
         if cluster.config.is_local:
             _copy_node_logs(cluster, backup)
         else:
@@ -95,6 +119,18 @@ def restore_backup(backup_path: Path, data_directory: Path, host: str | None = N
     manifest = _read_manifest(backup)
     with _build_directory(data_directory) as restored:
         _copy_listed_files(backup, manifest, restored)
+        for path in sorted(restored.nodes.glob("*")):
+            try:
+                verify_copy(path)
+            except StorageError as error:
+                reason = str(error).replace(str(restored.path), str(backup.path))
+                raise InvalidInputError(
+                    f"the backup is corrupt: {path.name} was copied with damage: {reason}"
+                ) from None
+        _cache_copied_map(restored)
+        if (cluster_map := read_cached_map(restored)) is not None:
+            # Until the restored catalog has a leader, this host takes no map from one that has missed the restore.
+            store_cached_map(restored, msgspec.structs.replace(cluster_map, history_id=draw_id()), "any")
         config = read_config(restored.cluster_file)
         sources = [name for name in list_replicas(config.layout) if restored.get_node_directory(name).is_dir()]
         _check_groups_are_present(config, sources)
@@ -102,11 +138,6 @@ def restore_backup(backup_path: Path, data_directory: Path, host: str | None = N
             _check_restore_host(config, sources, host)
         checker = IdentityChecker(restored, config)
         for source in sources:
-            try:
-                verify_copy(restored.get_node_directory(source))
-            except StorageError as error:
-                reason = str(error).replace(str(restored.path), str(backup.path))
-                raise InvalidInputError(f"the backup is corrupt: {source} was copied with damage: {reason}") from None
             checker.claim_replica(source)
         if not config.is_local:
             # A host gets these from its plan.
@@ -131,10 +162,36 @@ def restore_backup(backup_path: Path, data_directory: Path, host: str | None = N
     return []
 
 
-def _check_map_is_unchanged(cluster: ClusterHandle, copied: ClusterConfig) -> None:
-    """The copied groups are those of `cluster.layout`, and a restored catalog would continue a change without them."""
-    groups = [list_replica_groups(layout) for layout in (cluster.layout, *copied.cluster_map.list_layouts())]
-    if any(item != groups[0] for item in groups):
+def _fetch_catalog_map(cluster: ClusterHandle) -> ClusterMap:
+    try:
+        return fetch_map(cluster, CATCH_UP_TIMEOUT_S)
+    except QleaseError as error:
+        raise QleaseError(f"no majority of catalog confirmed its log: {error.message}") from None
+
+
+def _list_local_members(config: ClusterConfig, group: list[str], supervised_names: set[str]) -> list[str]:
+    """Return the replicas of `group` that the map puts on this machine, whether or not its supervisor has that map."""
+    if config.is_local:
+        return group
+    hosts = {config.addresses[name].host for name in supervised_names.intersection(list_replicas(config.layout))}
+    return [name for name in group if config.addresses[name].host in hosts]
+
+
+def _cache_copied_map(directory: ClusterDirectory) -> bool:
+    """Replace the cached map by that of the catalog's copy. Return False if `directory` has no such copy."""
+    if (path := next(directory.nodes.glob("catalog-*"), None)) is None:
+        return False
+    if (cluster_map := read_stored_map(path)) is None:
+        directory.map_file.unlink(missing_ok=True)
+    else:
+        store_cached_map(directory, cluster_map, "any")
+    remove_reader_files(path)
+    return True
+
+
+def _check_groups_are_unchanged(groups: list[list[str]], copied: ClusterConfig) -> None:
+    """`groups` were copied, and a restored catalog would continue a change without the others."""
+    if any(list_replica_groups(layout) != groups for layout in copied.cluster_map.list_layouts()):
         raise ConflictError("the shards or their replicas are changing; repeat the backup when the change has finished")
 
 
@@ -144,7 +201,7 @@ def _mark_restored(directory: Path, history_id: int | None) -> None:
 
 
 def _check_groups_are_present(config: ClusterConfig, sources: list[str]) -> None:
-    """Refuse a backup without one of its machine's groups, which releases up to 0.5.0 could write."""
+    """Refuse a backup without one of its machine's groups, which releases up to 0.7.0 could write."""
     hosts = {config.addresses[name].host for name in sources}
     for group in list_replica_groups(config.layout):
         is_expected = len(hosts) != 1 or any(config.addresses[name].host in hosts for name in group)
@@ -168,8 +225,6 @@ def _check_restore_host(config: ClusterConfig, sources: list[str], host: str | N
 
 def _copy_cluster_files(source: ClusterDirectory, destination: ClusterDirectory) -> None:
     shutil.copy(source.cluster_file, destination.cluster_file)
-    if source.map_file.exists():
-        shutil.copy(source.map_file, destination.map_file)
     if source.admin_token_file.exists():
         shutil.copy(source.admin_token_file, destination.admin_token_file)
         destination.admin_token_file.chmod(0o600)

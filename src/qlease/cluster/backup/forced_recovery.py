@@ -1,17 +1,22 @@
 """Runs `raft.forced_recovery` on the groups of a real cluster."""
 
+import contextlib
 import time
 from collections.abc import Collection, Mapping, Sequence
 from types import NoneType
 from typing import Final
 
+from msgspec.structs import replace
+
+from qlease.cluster.changes import fetch_map
 from qlease.cluster.diagnostics.probe import RestartProcess
 from qlease.cluster.handle import QUERY_TIMEOUT_S, ClusterHandle
 from qlease.cluster.identity import IdentityChecker
+from qlease.cluster.map_copies import choose_map_copy, impose_map, query_map_copies
 from qlease.cluster.queries import query_nodes
 from qlease.cluster.supervisor.control import NotRunningError, ProcessStatus
 from qlease.migrations.cluster.log_comparison import Verdict
-from qlease.model.errors import ConflictError, QleaseError
+from qlease.model.errors import ConflictError, QleaseError, UnavailableError
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.layout import get_group_name
 from qlease.raft.forced_recovery import ForcedRecovery
@@ -22,6 +27,7 @@ from qlease.storage.superblock import LEGACY_HISTORY, StartAction, draw_id
 # A start reads and replays the whole log, so this is as long as `cluster up` waits.
 START_TIMEOUT_S: Final = 120.0
 ORDER_TIMEOUT_S: Final = 30.0
+NODE_START_TIMEOUT_S: Final = 10.0
 # A salvage copies every record of the replica. The command can be repeated after this timeout.
 SALVAGE_TIMEOUT_S: Final = 3600.0
 POLL_INTERVAL_S: Final = 0.1
@@ -37,13 +43,15 @@ def force_recovery(cluster: ClusterHandle, problems: list[str]) -> list[str]:
     cluster.check_connection()
     forced_names: list[str] = []
     timeout_ns = round(cluster.layout.settings.election_timeout_ms * MILLISECOND)
-    for group in cluster.config.cluster_map.list_replica_groups():
+    catalog_history_id = draw_id()
+    _settle_map(cluster, catalog_history_id)
+    for index, group in enumerate(cluster.config.cluster_map.list_replica_groups()):
         try:
             statuses = _wait_for_running_replicas(cluster, group)
-            if not any(status.has_leader for status in statuses.values()):
+            if not _has_leader(statuses):
                 # A replica that a change removes may still have the best log.
                 members = [name for name in group if name in statuses or name in cluster.layout.list_replicas()]
-                recovery = ForcedRecovery(members, statuses, draw_id(), timeout_ns)
+                recovery = ForcedRecovery(members, statuses, draw_id() if index else catalog_history_id, timeout_ns)
                 _run_recovery(cluster, recovery, statuses)
                 forced_names += recovery.participants
         except ConflictError as error:
@@ -62,12 +70,42 @@ def restart_workers(cluster: ClusterHandle) -> list[str]:
     return [name for name in names if name not in restarted]
 
 
+def _settle_map(cluster: ClusterHandle, history_id: int) -> None:
+    """Use the catalog's map. Without a leader, give the nodes their best copy as the first map of `history_id`.
+
+    The recovered log may lack maps that the shards have acted on. Its leader commits a cached one of its own history.
+    """
+    if _has_leader(cluster.query_recovery_statuses(cluster.config.cluster_map.list_replica_groups()[0])):
+        with contextlib.suppress(UnavailableError):
+            fetch_map(cluster)
+            return
+    if (chosen := choose_map_copy(copies := query_map_copies(cluster), cluster.config.cached_map)) is None:
+        return
+    version = 1 + max(item.version for item in (cluster.config.cluster_map, *copies.values()) if item)
+    cluster.cache_map(cluster_map := replace(chosen, version=version, history_id=history_id))
+    names = [*copies, *query_map_copies(cluster).keys() - copies.keys()]
+    catalog = cluster_map.list_replica_groups()[0]
+    if silent_names := impose_map(cluster, names, cluster_map, ORDER_TIMEOUT_S).intersection(catalog):
+        raise ConflictError(f"{', '.join(sorted(silent_names))} did not store the cluster map; repeat this command")
+    # A host that lacked the map starts its replicas now.
+    informed_names = {name for name, item in copies.items() if item and item.identity == chosen.identity}
+    hosts = {cluster.config.addresses[name].host for name in names if name not in informed_names}
+    awaited_names = [name for name in cluster.layout.list_replicas() if cluster.config.addresses[name].host in hosts]
+    deadline = time.monotonic() + NODE_START_TIMEOUT_S
+    while len(cluster.query_statistics(awaited_names)) < len(awaited_names) and time.monotonic() < deadline:
+        time.sleep(POLL_INTERVAL_S)
+
+
+def _has_leader(statuses: Mapping[str, RecoveryStatus]) -> bool:
+    return any(status.has_leader for status in statuses.values())
+
+
 def _wait_for_running_replicas(cluster: ClusterHandle, group: Sequence[str]) -> dict[str, RecoveryStatus]:
     """Return the statuses once the group has a leader, or each member that is known to run has answered."""
     deadline = time.monotonic() + START_TIMEOUT_S
     while True:
         statuses = cluster.query_recovery_statuses(group)
-        if any(status.has_leader for status in statuses.values()):
+        if _has_leader(statuses):
             return statuses
         silent_names = [name for name in group if name not in statuses]
         processes, unverified_names = _get_local_processes(cluster), cluster.query_wait_reasons(silent_names)

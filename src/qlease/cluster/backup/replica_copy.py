@@ -106,6 +106,10 @@ def _survey_replica(cluster: ClusterHandle, name: str) -> DiskSurvey:
 def verify_copy(directory: Path) -> None:
     """Raise `StorageError` unless the copy in `directory` is intact, and remove the files that reading it creates."""
     verify_replica(directory)
+    remove_reader_files(directory)
+
+
+def remove_reader_files(directory: Path) -> None:
     for suffix in ("-wal", "-shm"):
         (directory / (RECORDS_FILE + suffix)).unlink(missing_ok=True)
 

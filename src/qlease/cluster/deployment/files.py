@@ -1,5 +1,6 @@
 """Writes a deployment's files, moves a host's nodes to another host, and starts a host."""
 
+import contextlib
 import os
 import re
 import socket
@@ -10,8 +11,9 @@ from typing import Final, NoReturn
 
 import msgspec
 
+from qlease.cluster.changes import fetch_map, query_map
 from qlease.cluster.checked_records import load_replica_superblock
-from qlease.cluster.config import ClusterConfig, list_peers, list_replicas, read_config, write_config
+from qlease.cluster.config import ClusterConfig, list_peers, list_replicas, read_config, store_cached_map, write_config
 from qlease.cluster.credentials import create_secrets, load_credentials
 from qlease.cluster.deployment.inventory import match_host_name, normalize_host_name
 from qlease.cluster.deployment.placement import list_gateway_hosts, list_known_hosts
@@ -26,15 +28,17 @@ from qlease.cluster.group_markers import has_log
 from qlease.cluster.handle import ClusterHandle, is_writable_voter
 from qlease.cluster.identity import IdentityChecker, check_data_directory, claim_host_directory
 from qlease.cluster.layout_seal import check_seal, seal_config, store_host_seal
+from qlease.cluster.map_copies import choose_map_copy, query_map_copies
 from qlease.cluster.supervisor.control import SupervisorOptions, build_supervisor_command, lock_directory
 from qlease.migrations.cluster.conversion_space import check_conversion_space
-from qlease.model.errors import ConflictError, InvalidInputError
+from qlease.model.errors import ConflictError, InvalidInputError, QleaseError, UnavailableError
 from qlease.protocol.layout import DEVICE_ROLES, get_role
 from qlease.runtime.processes.controls import build_child_environment
 from qlease.storage.superblock import Status
 
 TEMPLATE_NAMES: Final = ("qlease-node@.service", "deploy.yml", "restart.yml", "collect.yml")
 REPLICA_QUERY_TIMEOUT_S: Final = 3.0
+START_QUERY_TIMEOUT_S: Final = 1.0
 ANSIBLE_INVENTORY_NAME: Final = "inventory.ini"
 ANSIBLE_GROUPS: Final[dict[str, Callable[[str], bool]]] = {
     "coordinators": lambda role: role not in DEVICE_ROLES,
@@ -72,10 +76,12 @@ def replace_host(plan_directory: Path, old_host: str, new_host: str) -> tuple[li
     from qlease.cluster.certificates import update_gateway_certificate
 
     directory = ClusterDirectory(plan_directory)
-    config = read_config(directory.cluster_file)
+    cluster = ClusterHandle(directory)
     old_host, new_host = normalize_host_name(old_host), normalize_host_name(new_host)
+    check_plan_directory(directory, cluster.config)
+    _update_plan_map(cluster)
+    config = cluster.config
     nodes_by_host = config.group_nodes_by_host()
-    check_plan_directory(directory, config)
     if old_host not in nodes_by_host:
         raise InvalidInputError(f"host {old_host} has no node in this plan")
     if new_host in nodes_by_host:
@@ -85,7 +91,7 @@ def replace_host(plan_directory: Path, old_host: str, new_host: str) -> tuple[li
         for name, address in config.addresses.items()
         if address.host == old_host
     }
-    steps = _check_majorities_remain(ClusterHandle(directory), old_host)
+    steps = _check_majorities_remain(cluster, old_host)
     new_config = msgspec.structs.replace(config, addresses=config.addresses | moved)
     old_gateways, new_gateways = list_gateway_hosts(config.cluster_map), list_gateway_hosts(new_config.cluster_map)
     known_hosts = list_known_hosts(config.cluster_map)
@@ -130,9 +136,26 @@ def exec_host_supervisor(config_directory: Path, data_directory: Path, host: str
                 if not link.is_symlink() or link.readlink() != target:
                     link.unlink(missing_ok=True)
                     link.symlink_to(target)
+        _replace_cached_map(directory)
         os.set_inheritable(lock.fileno(), True)
         command = build_supervisor_command(SupervisorOptions(str(directory.path), restart=restart, host=host))
         os.execve(command[0], command, build_child_environment())
+
+
+def _update_plan_map(cluster: ClusterHandle) -> None:
+    """A repair, or a command on another host, changes the map without the plan. The catalog may have no leader."""
+    if (cluster_map := choose_map_copy(copies := query_map_copies(cluster), cluster.config.cached_map)) is not None:
+        cluster.cache_map(cluster_map)
+    if copies:
+        with contextlib.suppress(UnavailableError):
+            fetch_map(cluster, REPLICA_QUERY_TIMEOUT_S)
+
+
+def _replace_cached_map(directory: ClusterDirectory) -> None:
+    """Start no node from a map of an abandoned history. If the catalog does not answer now, it corrects them later."""
+    if (cluster := ClusterHandle(directory)).config.cached_map is not None:
+        with contextlib.suppress(QleaseError, OSError):
+            store_cached_map(directory, query_map(cluster, START_QUERY_TIMEOUT_S), "any")
 
 
 def _check_majorities_remain(cluster: ClusterHandle, old_host: str) -> list[str]:

@@ -7,7 +7,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from qlease.cluster.certificates import update_gateway_certificate
-from qlease.cluster.changes import DEFAULT_WAIT, ChangeWait, fetch_map, request_change
+from qlease.cluster.changes import DEFAULT_WAIT, ChangeWait, fetch_map, request_change, wait_for_members
 from qlease.cluster.config import write_config
 from qlease.cluster.deployment.files import ANSIBLE_INVENTORY_NAME, check_plan_directory
 from qlease.cluster.deployment.inventory import normalize_host_name
@@ -69,6 +69,8 @@ def remove_host(cluster: ClusterHandle, name: str, wait: ChangeWait = DEFAULT_WA
     moved_names = cluster.config.group_nodes_by_host().get(host, [])
     steps = _update_certificate(cluster, current, vacate_host(current, host))
     request_change(cluster, f"remove-host {host}", lambda cluster_map: vacate_host(cluster_map, host), wait)
+    if not set(current.outgoing_replicas).isdisjoint(moved_names):
+        wait_for_members(cluster, f"remove-host {host}", wait)
     steps += _update_plan(cluster, removed_host=host)
     cluster.wait_until_ready([name for name in moved_names if name in cluster.layout.list_node_names()], wait.timeout_s)
     return steps

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from qlease.cluster.deployment.planner import MAX_PORT
 from qlease.model.errors import ConflictError
 from qlease.protocol.cluster_map import Address, ClusterMap
-from qlease.protocol.layout import get_coordinator, get_group_name, get_role
+from qlease.protocol.layout import Layout, get_coordinator, get_group_name, get_role
 
 
 def list_gateway_hosts(cluster_map: ClusterMap) -> set[str]:
@@ -62,6 +62,11 @@ def place_new_nodes(current: ClusterMap, desired: ClusterMap, removed_hosts: Set
         if name not in addresses or addresses[name].host != host:
             addresses[name] = allocate_address(addresses, name, host)
     return replace(desired, addresses=addresses)
+
+
+def place_layout(current: ClusterMap, layout: Layout) -> dict[str, Address]:
+    """Return the addresses of `current`, with one for each node that `layout` adds."""
+    return place_new_nodes(current, replace(current, layout=layout)).addresses
 
 
 def add_spare_hosts(current: ClusterMap, hosts: Sequence[str], coordinator: int | None) -> ClusterMap:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from qlease.cluster.deployment.placement import allocate_address, list_gateway_hosts
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import get_coordinator, get_group_name, get_role
-from qlease.protocol.layout_changes import derive_next_layout
+from qlease.protocol.map_edits import replace_members
 from qlease.protocol.quorum import MembershipStatus, get_failure_domain
 
 # While several hosts with replicas are silent, the likely cause is a partition or an outage that will end.
@@ -76,11 +76,9 @@ def _move_services(cluster_map: ClusterMap, names: Sequence[str], host: str) -> 
 
 
 def _replace_replicas(cluster_map: ClusterMap, names: Sequence[str], host: str) -> ClusterMap:
-    layout = derive_next_layout(cluster_map.layout, cluster_map.layout.replace_replicas(names))
-    addresses, domains, change = dict(cluster_map.addresses), set(map(get_failure_domain, names)), cluster_map.change
-    for name in layout.list_replicas():
+    repaired, addresses = replace_members(cluster_map, names), dict(cluster_map.addresses)
+    domains = set(map(get_failure_domain, names))
+    for name in repaired.layout.list_replicas():
         if get_failure_domain(name) in domains:
             addresses[name] = allocate_address(addresses, name, host)
-    if change is not None:
-        change = replace(change, other_layout=change.other_layout.replace_replicas(names))
-    return replace(cluster_map, layout=layout, addresses=addresses, change=change)
+    return replace(repaired, addresses=addresses)

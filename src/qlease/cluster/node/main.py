@@ -28,7 +28,7 @@ from qlease.cluster.layout_seal import check_seal
 from qlease.cluster.node import priorities
 from qlease.cluster.node.garbage import collect_garbage_when_idle
 from qlease.cluster.node.host_epochs import HostEpochs
-from qlease.cluster.node.map_cache import attach_map_cache
+from qlease.cluster.node.map_cache import MapCache
 from qlease.cluster.node.process_events import record_process_start
 from qlease.cluster.node.roles import (
     build_protocol_node,
@@ -115,7 +115,8 @@ async def serve_node(
             _add_step_hook(runner, priorities.build_core_yielder())
         maps = node.maps
         runner.start(node)
-    attach_map_cache(maps, cached_map, addresses, directory)
+    map_cache = MapCache(maps, cached_map, addresses, directory, lambda: runner.fail(RestartRequestedError()))
+    coroutines.append(map_cache.keep_file())
     probes.maps = maps
     if is_replica:
         assert isinstance(probes.router, RoutedNode)

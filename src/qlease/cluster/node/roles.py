@@ -155,10 +155,14 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
 
 def enable_repair(router: RoutedNode[Any], addresses: AddressBook) -> None:
     """The cluster file has the hosts that `replace-host` has named."""
+    from qlease.cluster.deployment.placement import place_layout
     from qlease.cluster.deployment.repair import plan_repair
 
     router.node.map_controller.plan_repair = lambda cluster_map, *reports: plan_repair(
         addresses.config.with_map(cluster_map).cluster_map, *reports
+    )
+    router.node.map_controller.place_nodes = lambda cluster_map, layout: place_layout(
+        addresses.config.with_map(cluster_map).cluster_map, layout
     )
 
 

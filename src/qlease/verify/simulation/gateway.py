@@ -16,6 +16,7 @@ from qlease.model.errors import QleaseError
 from qlease.model.program import ProgramStatus
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import GetProgram
+from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.rpc.client import AsyncRequestClient
 from qlease.verify.simulation.event_loop import SimulatedLoop
 from qlease.verify.simulation.simulator import Process
@@ -40,6 +41,9 @@ class SimulatedGateway(AsyncRequestClient):
         self._submitter = Submitter(backend, self._authenticator, health, queue, self._run_compiler, loop.time)
         self._stalls = StallMonitor(loop.time)
         loop.call_soon(lambda: loop.create_task(self._stalls.run()))
+
+    def await_confirmation(self, maps: MapFollower) -> None:
+        self._authenticator.request_map_confirmation = maps.request_confirmation
 
     def submit_program(self, token: str, body: bytes, key: str, is_first: bool, respond: Callable[[Any], None]) -> None:
         """Pass the `ProgramStatus` or the `QleaseError` to `respond`. Any other exception ends the simulation."""
