@@ -35,7 +35,9 @@ class SimulatedDeployment(SimulatedOperator):
         super().__init__(cluster)
         self._injector = injector
         self._random = random
-        self._host_names = (f"added-{index}" for index in itertools.count())
+        # A restored map may have some of these.
+        names = (f"added-{index}" for index in itertools.count())
+        self._host_names = (name for name in names if name not in cluster.cluster_map.hosts)
         self._has_host_task = False
         addresses = {
             name: Address(f"host-{name if get_coordinator(name) is None else get_coordinator(name)}", port)

@@ -92,6 +92,12 @@ class FaultInjector:
             self._cluster.lose_host(host)
         return is_tolerated
 
+    def replace_disks(self, names: list[str], disks: dict[str, MemoryDisk]) -> Undo:
+        """Crash `names`, and give the replicas those of `disks` that their groups tolerate."""
+        start_nodes = self._crash_nodes(names)
+        self._damage_disks(list(disks), disks.__getitem__)()
+        return start_nodes
+
     def start_fault(self, kind: str, names: list[str]) -> Undo | None:
         """Apply a fault to the nodes `names`, and return the function that ends it."""
         self.counts[f"lasting {kind}"] += 1

@@ -1,6 +1,7 @@
 """An operator who changes the map of a simulated cluster while the faults go on."""
 
 import contextlib
+import itertools
 from collections.abc import Callable, Coroutine
 from random import Random
 from types import NoneType
@@ -16,6 +17,7 @@ from qlease.protocol.catalog_api import ChangeMap, GetMap
 from qlease.protocol.cluster_map import ClusterMap, decode_map, encode_map
 from qlease.protocol.layout import Layout
 from qlease.protocol.layout_changes import replace_testbed
+from qlease.protocol.map_edits import attach_change
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.client import RETRY_DELAY_NS
 from qlease.verify.simulation.simulator import NEVER
@@ -32,6 +34,8 @@ class SimulatedOperator:
         self.pending_count = 0
         self._cluster = cluster
         self._is_busy = False
+        self._change_numbers = itertools.count()
+        self._aborted_ids: set[str] = set()
 
     def start_task(self, task: Coroutine[Any, Any, None]) -> None:
         async def count_task() -> None:
@@ -46,20 +50,39 @@ class SimulatedOperator:
         self.start_task(self.run_change(choose_fields))
 
     async def apply_edit(self, description: str, edit_map: Callable[[ClusterMap], ClusterMap]) -> None:
-        """Return once `edit_map` no longer changes the map. Abort a change that waits for a dead host."""
-        cluster, client, abort_ns = self._cluster, self._cluster.client, NEVER
+        """Return once `edit_map` no longer changes the map, or `start_abort` has aborted the change.
+
+        A change that waits for a dead host is aborted and requested again.
+        """
+        cluster, abort_ns, change_id = self._cluster, NEVER, f"{description} {next(self._change_numbers)}"
         while True:
-            current, desired = decode_map(await client.call(cluster.groups[0], GetMap(), bytes)), None
+            current, desired = await self._fetch_map(), None
+            if change_id in self._aborted_ids and change_id in current.aborted_change_ids:
+                return
             if current.change is None:
                 if (desired := edit_map(current)) == current:
                     return
                 desired, abort_ns = self.place_nodes(current, desired), cluster.time_ns + ABORT_DELAY_NS
+                desired = desired and attach_change(current, desired, description, change_id)
             elif cluster.time_ns > abort_ns and self.needs_dead_host(current, current):
                 desired = current
             if desired is not None:
-                with contextlib.suppress(UnavailableError, ConflictError):
-                    await client.call_once(cluster.groups[0], ChangeMap(description, encode_map(desired)), NoneType)
-            await client.sleep(POLL_INTERVAL_NS)
+                await self._send_change(description, desired)
+            await cluster.client.sleep(POLL_INTERVAL_NS)
+
+    def start_abort(self, delay_ns: int) -> None:
+        """Request an abort `delay_ns` after the next change has begun, unless none does within `ABORT_DELAY_NS`."""
+
+        async def abort_change() -> None:
+            cluster, deadline_ns = self._cluster, self._cluster.time_ns + ABORT_DELAY_NS
+            while cluster.cluster_map.change is None and cluster.time_ns < deadline_ns:
+                await cluster.client.sleep(RETRY_DELAY_NS)
+            await cluster.client.sleep(delay_ns)
+            if (change := (current := await self._fetch_map()).change) is not None:
+                self._aborted_ids.add(change.change_id)
+                await self._send_change(change.description, current)
+
+        self.start_task(abort_change())
 
     def place_nodes(self, current: ClusterMap, desired: ClusterMap) -> ClusterMap | None:
         """Return the next map to request on the way to `desired`, or None to wait."""
@@ -67,6 +90,14 @@ class SimulatedOperator:
 
     def needs_dead_host(self, current: ClusterMap, desired: ClusterMap) -> bool:
         return False
+
+    async def _fetch_map(self) -> ClusterMap:
+        return decode_map(await self._cluster.client.call(self._cluster.groups[0], GetMap(), bytes))
+
+    async def _send_change(self, description: str, desired: ClusterMap) -> None:
+        with contextlib.suppress(UnavailableError, ConflictError):
+            request = ChangeMap(description, encode_map(desired))
+            await self._cluster.client.call_once(self._cluster.groups[0], request, NoneType)
 
     async def run_change(self, choose_fields: Callable[[Layout], dict[str, Any]]) -> None:
         def edit_map(current: ClusterMap) -> ClusterMap:

@@ -26,6 +26,8 @@ from qlease.verify.simulation.faults import FaultInjector
 from qlease.verify.simulation.gateway import SimulatedGateway
 from qlease.verify.simulation.lasting_faults import LASTING_KINDS, LastingFault
 from qlease.verify.simulation.map_changes import SimulatedOperator, draw_change
+from qlease.verify.simulation.map_monitor import MapMonitor
+from qlease.verify.simulation.restores import AbandonedHistory, SimulatedRestore
 from qlease.verify.simulation.retries import RetrySchedule
 from qlease.verify.simulation.scheduling_monitor import SchedulingMonitor
 
@@ -54,6 +56,8 @@ FIRST_MAP_CHANGE_SEED: Final = 100_000_000
 FIRST_RETRY_SEED: Final = 150_000_000
 # From this seed on, the cluster is also a deployment whose hosts are lost, removed and upgraded, and may archive.
 FIRST_DEPLOYMENT_SEED: Final = 200_000_000
+# From this seed on, the deployment was restored, hosts return from the abandoned history, and changes are aborted.
+FIRST_RESTORE_SEED: Final = 300_000_000
 # From this seed on, the testbed has regions, and the ranges above repeat.
 FIRST_REGIONAL_SEED: Final = 1_000_000_000
 # From this seed on, most programs purify or have a minimum pair fidelity, and the ranges above repeat.
@@ -123,6 +127,9 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
     operator = SimulatedOperator(cluster)
     if index >= FIRST_DEPLOYMENT_SEED:
         operator = _schedule_deployment(cluster, injector, random)
+    if index >= FIRST_RESTORE_SEED:
+        _schedule_restore(cluster, injector, operator, layout, random)
+    maps = MapMonitor(cluster) if index >= FIRST_MAP_CHANGE_SEED else None
     if index >= FIRST_MAP_CHANGE_SEED:
         kinds, submissions_ns = (
             injector.all_kinds,
@@ -147,6 +154,8 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
             change = cluster.cluster_map.change
             message = f"the operator has not finished; the change is {change and (change.description, change.phase)}"
             report.add_violation(Violation("liveness", "cluster map", message))
+        for violation in maps.check_after_changes() if maps else ():
+            report.add_violation(violation)
         report.merge(auditor.audit_after_recovery())
         for violation in retries.check_gateways() if retries else ():
             report.add_violation(violation)
@@ -267,8 +276,19 @@ def _schedule_deployment(cluster: SimulatedCluster, injector: FaultInjector, ran
         schedule(random.randrange(FAULT_PERIOD_NS), deployment.start_upgrade)
     if random.random() < 0.3:
         injector.record_event("archive", "after 0 s")
+        cluster.object_store.put_identity("s3://archive")
         deployment.start_task(cluster.client.call(cluster.groups[0], SetArchivePolicy("s3://archive", 0), NoneType))
     return deployment
+
+
+def _schedule_restore(
+    cluster: SimulatedCluster, injector: FaultInjector, operator: SimulatedOperator, layout: Layout, random: Random
+) -> None:
+    (history := AbandonedHistory(layout, random)).make_random_changes()
+    operator.start_task(SimulatedRestore(cluster, injector, history, random).return_random_hosts())
+    for _ in range(random.randint(0, 2)):
+        delay_ns = random.randrange(PROGRAM_DURATION_NS)
+        cluster.simulator.schedule(random.randrange(FAULT_PERIOD_NS), operator.start_abort, delay_ns)
 
 
 def _schedule_changes(
