@@ -252,7 +252,7 @@ def test_rollback_drops_uncommitted_frames_and_resumes_from_the_committed_bits(s
     shard.incarnation, shard.sequence, program = 2, 0, shard.state.programs["a"]
     shard.send_items(LocalReport(program.record.run, [3, 0]))
     assert [result.frame for result in shard.list_results("a")] == [0] * 4
-    start = StartingPoint(program.record, program.progress)
+    start = StartingPoint(program.record, program.progress, program.compiled)
     assert (start.first_execution, start.list_arrivals(0), start.list_arrivals(1)) == (1, [3], [4])
     assert start.committed == b"\x05"
 

@@ -12,6 +12,7 @@ from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.map_changes import SimulatedOperator, list_testbed_fields
 from qlease.verify.simulation.scenario import FIRST_MAP_CHANGE_SEED, FIRST_PURIFYING_SEED, FIRST_REGIONAL_SEED, run_seed
 from tests.purification.harness import build_line, build_submission, run_submission, start_cluster
+from tests.verify.defects import change_runs
 from tests.verify.harness import assert_no_violation
 
 
@@ -36,10 +37,6 @@ def test_queued_and_running_programs_keep_their_minimum_across_an_update(fields)
     for job in jobs:
         assert (job.status.state, job.status.testbed_version) == ("completed", 1)
         assert {len(result.pairs) for result in cluster.read_results(job)} == {4}
-
-
-def change_runs(monkeypatch, change_run):
-    monkeypatch.setattr(control, "load_plan", lambda *arguments: change_run(loading.load_plan(*arguments)))
 
 
 def ignore_minimum(monkeypatch):

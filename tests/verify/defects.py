@@ -33,9 +33,10 @@ def change_executor_inputs(monkeypatch, change_inputs):
 
 
 def change_runs(monkeypatch, change_run):
-    monkeypatch.setattr(
-        "qlease.devices.region.control.load_plan", lambda *arguments: change_run(loading.load_plan(*arguments))
-    )
+    def load_changed_plan(*arguments):
+        return change_run((yield from loading.load_plan_in_steps(*arguments)))
+
+    monkeypatch.setattr("qlease.devices.region.control.load_plan_in_steps", load_changed_plan)
 
 
 def change_processor_field(monkeypatch, name, change_values):

@@ -97,13 +97,14 @@ def analyze_dependencies(
     kinds[is_remote] = REMOTE + 2 * pair_indices
 
     classical = _find_classical_edges(circuit)
+    times = _estimate_step_times(testbed)
+    frame = compile_frame(circuit, parts, is_remote, corrections, (times.pair_ns, times.relay_ns))
+    classical = _remove_implied_edges(classical, circuit, frame)
     qubit_edges = _find_qubit_edges(circuit, qubit_parts)
     unsorted = [np.concatenate(columns) for columns in zip(qubit_edges, classical, strict=True)]
     by_source = argsort_indices(unsorted[0], count)
     edges = _Edges(*(column[by_source] for column in unsorted))
 
-    times = _estimate_step_times(testbed)
-    frame = compile_frame(circuit, parts, is_remote, corrections, (times.pair_ns, times.relay_ns))
     operations = _Operations(first_parts, second_parts, kinds, _list_delays_ns(circuit, testbed), frame)
     remaining_ns, path, correction_ns = _find_critical_path(edges, operations, times)
     length, overlap = _measure_path(path, correction_ns, operations, times), None
@@ -198,6 +199,24 @@ def _find_classical_edges(circuit: Circuit) -> _Edges:
         pairs += ((source, operation) for source in predecessors if source is not None and source != operation)
     sources, targets = np.array(sorted(pairs), dtype=np.int64).reshape(-1, 2).T
     return _Edges(sources, targets, np.full(len(pairs), EVERY_PART))
+
+
+def _remove_implied_edges(classical: _Edges, circuit: Circuit, frame: CompiledFrame) -> _Edges:
+    """Remove each edge whose source an earlier operation on every qubit of its target has waited for.
+
+    A block under one condition then needs one message for each bit and qubit, however many operations it has.
+    """
+    if not len(classical.sources):
+        return classical
+    firsts, seconds = (view_int32(item)[classical.targets] for item in (circuit.first_qubits, circuit.second_qubits))
+    qubits = np.stack((firsts, np.where(seconds < 0, firsts, seconds)))
+    keys, groups = np.unique(classical.sources * circuit.qubit_count + qubits, return_inverse=True)
+    groups, first_targets = groups.reshape(qubits.shape), np.full(len(keys), circuit.operation_count)
+    is_waiting = frame.roles[classical.targets] & Role.JOINS_FRAME == 0
+    for side_groups in groups:
+        np.minimum.at(first_targets, side_groups[is_waiting], classical.targets[is_waiting])
+    is_needed = (first_targets[groups] >= classical.targets).any(axis=0)
+    return _Edges(*(column[is_needed] for column in classical))
 
 
 def _count_signals(classical: _Edges, operations: _Operations) -> tuple[tuple[int, int, int], ...]:

@@ -14,7 +14,7 @@ from qlease.devices.clock import NetworkClock
 from qlease.devices.herald_copier import HeraldCopier
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel.compilation import compile_kernels
-from qlease.devices.kernel.plan_check import describe_plan_defect
+from qlease.devices.kernel.plan_check import has_known_processors
 from qlease.devices.kernel.scheduler import Scheduler
 from qlease.devices.kernel.tables import NEVER_NS
 from qlease.devices.messages import BackbonePart, ChannelMessage, Frame, LinkShares, RunReady, SchedulePart
@@ -131,6 +131,9 @@ class Worker:
         start_ns = timeline.now_ns if self._turn_start_ns is None else self._turn_start_ns
         timeline.run_due_timers(MAX_TURN_NS)
         self._clock.read_clock()
+        if self._processor and self._processor.loads:
+            self._processor.advance()
+            self._processor.loads.run_steps()
         # Released steps leave before the next turn is computed.
         if self._controller and not self._controller.copier.advance():
             self._controller.advance()
@@ -186,7 +189,10 @@ class Worker:
             occupied_slots=scheduler.count_occupied_slots() if scheduler else {},
             sent_frame_count=sum(sender.sent_frame_count for sender in senders),
             peer_round_trips_ns={peer: channel.latency.round_trip_ns for peer, channel in channels.items()},
-            busy_runs=self._controller.list_busy_runs() if self._controller else [],
+            busy_runs=[
+                *(self._controller.list_busy_runs() if self._controller else ()),
+                *(self._processor.loads if self._processor else ()),
+            ],
             relay_loss_count=self._relay.losses.count_losses(),
         )
 
@@ -249,7 +255,8 @@ class Worker:
             self._controller.handle_restart(peer)
         else:
             for number in self._host.runs:
-                self._send_message(peer, RunReady(number))
+                if not (self._processor and number in self._processor.loads):
+                    self._send_message(peer, RunReady(number))
 
     def _add_relayed_rows(self, rows: bytes) -> None:
         if self._processor:
@@ -317,17 +324,17 @@ class Worker:
     def _start_run(self, plan: RunPlan, lease: Lease, session: ShardSession, earliest_ns: int) -> None:
         host = self._host
         session.missing_runs.remove(plan.run)
-        if defect := describe_plan_defect(host.testbed, plan):
-            logger.error("%s rejects the plan of program %s: %s", self._environment.name, plan.program_id, defect)
+        if not has_known_processors(host.testbed, plan):
+            logger.error("the plan of program %s names a processor that does not exist", plan.program_id)
             self._request_rollback(session, plan.run)
             return
         run = host.runs[plan.run] = Run(self._layout, plan, lease, session)
         if self._controller:
             self._controller.add_run(plan)
         if self._processor:
-            self._processor.start_run(run, plan)
             self._relay.open_paths({self._layout.processor_workers[index] for index in plan.placement.processors})
-            self._send_message(self._parent, RunReady(run.number, earliest_ns))
+            send_ready = partial(self._send_message, self._parent, RunReady(run.number, earliest_ns))
+            self._processor.start_run(run, plan, send_ready)
         for action in host.deferred.pop(plan.run, ()):
             action()
 

@@ -1,6 +1,7 @@
 """Checks that a placement is one of its program. Shards, schedulers and workers each do so before they use one."""
 
 from collections.abc import Sequence
+from itertools import chain, pairwise
 
 from qlease.model.program import Demand, Placement
 from qlease.model.purification import MAX_ROUND_COUNT
@@ -38,6 +39,11 @@ def describe_route_defect(edges: Sequence[tuple[int, ...]], placement: Placement
             if route[:1] + route[-1:] != ends or len(set(route)) != len(route) or min(route) < 0:
                 return f"{route} is not a route from processor {ends[0]} to processor {ends[1]}"
     return None
+
+
+def collect_hops(placement: Placement) -> set[tuple[int, int]]:
+    """Thousands of routes share a few hundred hops."""
+    return set(chain.from_iterable(map(pairwise, set(chain.from_iterable(placement.routes)))))
 
 
 def format_placement_error(defect: str) -> str:

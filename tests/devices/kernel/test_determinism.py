@@ -56,14 +56,14 @@ def test_uncompiled_kernel_gives_the_same_ledger(seed, is_pooling):
 
 def record_runs(monkeypatch, testbed, settings):
     """Return the tables and the lease of each of some programs on crossing routes."""
-    runs = []
+    tables, leases = {}, {}
     with monkeypatch.context() as patches:
-        patches.setattr(Scheduler, "start_run", lambda _, run, lease, time_ns: runs.append((run, lease)))
-        patches.setattr(Scheduler, "set_lease", lambda *_: None)
+        patches.setattr(Scheduler, "load_run", lambda _, run, number, __: tables.update({number: run}) or ())
+        patches.setattr(Scheduler, "set_lease", lambda _, lease, __: leases.setdefault(lease.run, lease))
         cluster = SimulatedCluster(build_layout(testbed, coordinator_count=1, settings=settings))
         submit_pinned_programs(cluster, [(0, 8), (2, 6), (1, 7), (3, 4), (4, 5), (4, 1)], 6, 60)
-        assert cluster.simulator.wait_until(lambda: len(runs) == 6, 5 * SECOND)
-    return runs
+        assert cluster.simulator.wait_until(lambda: len(tables) == 6, 5 * SECOND)
+    return [(run, leases[number]) for number, run in tables.items()]
 
 
 @pytest.mark.parametrize(

@@ -11,6 +11,7 @@ from qlease.catalog.state.entry import CatalogEntry
 from qlease.model.errors import QleaseError
 from qlease.model.placement_check import describe_placement_defect
 from qlease.model.program import Placement
+from qlease.model.steps import Steps
 from qlease.model.time_units import MICROSECOND, SECOND
 from qlease.protocol.catalog_api import ADMISSION_LAPSE_S, User
 from qlease.protocol.layout import Layout
@@ -20,7 +21,7 @@ from qlease.runtime.rpc.client import RequestClient
 from qlease.scheduler.admission.memory import MemoryBudget
 from qlease.scheduler.admission.sampling_deadlines import DeadlineJob
 from qlease.scheduler.performance.network import IntArray, Network
-from qlease.scheduler.placement.planner import Steps, measure_placement
+from qlease.scheduler.placement.planner import measure_placement
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.dispatch import Dispatcher
 from qlease.scheduler.reservations.program import ScheduledProgram, State

@@ -10,13 +10,14 @@ from qlease.catalog.refusal_log import RefusalLog
 from qlease.model.errors import ProgramRefusedError, QleaseError
 from qlease.model.fair_share import exceeds_share
 from qlease.model.program import Demand
+from qlease.model.steps import Steps
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.estimates import AdmissionEstimate
 from qlease.protocol.node import Environment
 from qlease.scheduler.admission.conditions import build_refusal
 from qlease.scheduler.admission.decision import Admission
 from qlease.scheduler.admission.estimate import build_estimate
-from qlease.scheduler.placement.planner import Steps, is_costly_to_plan
+from qlease.scheduler.placement.planner import is_costly_to_plan
 from qlease.scheduler.reservations.program import ScheduledProgram
 
 MAX_TASK_COUNT = 1024

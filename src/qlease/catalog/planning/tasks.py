@@ -1,12 +1,10 @@
 """Runs the scheduler's computations one short step at a time, between the catalog's messages."""
 
 from collections import deque
-from typing import NamedTuple, TypeVar, cast
+from typing import NamedTuple
 
 from qlease.model.fair_share import FairQueue
-from qlease.scheduler.placement.planner import Steps
-
-T = TypeVar("T")
+from qlease.model.steps import Steps, advance_task
 
 _FAST_STEP_COUNT = 8
 
@@ -97,21 +95,3 @@ class TaskQueue:
         if not advance_task(task.steps):
             self._slow_task = None
         return True
-
-
-def run_steps(steps: Steps[T]) -> T:
-    """Return the result of `steps` at once."""
-    while True:
-        try:
-            next(steps)
-        except StopIteration as stop:
-            return cast(T, stop.value)
-
-
-def advance_task(task: Steps[None]) -> bool:
-    """Run one step and return whether more follow."""
-    try:
-        next(task)
-    except StopIteration:
-        return False
-    return True

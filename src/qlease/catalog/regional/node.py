@@ -9,13 +9,13 @@ import numpy as np
 from qlease.catalog.leader import TICK_NS, build_route_model, compute_status_delay_ns, create_client
 from qlease.catalog.planning.reports import ClusterConditions
 from qlease.catalog.planning.scheduler import Scheduler
-from qlease.catalog.planning.tasks import run_steps
 from qlease.catalog.refusal_log import RefusalLog
 from qlease.catalog.regional.messages import SYNC_INTERVAL_NS, RegionReport, RegionUpdate
 from qlease.catalog.regional.reconciler import RegionalReconciler
 from qlease.catalog.regional.session import RegionSession
 from qlease.catalog.state.regions import AdmissionOutcome, Change
 from qlease.model.errors import UnavailableError
+from qlease.model.steps import run_steps
 from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import SchedulerRequest, User
 from qlease.protocol.cluster_map import ClusterMap

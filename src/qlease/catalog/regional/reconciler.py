@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from qlease.catalog.controllers.programs import ProgramReconciler
 from qlease.catalog.controllers.shards import ShardFollower
-from qlease.catalog.planning.tasks import run_steps
 from qlease.catalog.regional.messages import RegionUpdate
 from qlease.catalog.regional.session import RegionSession
 from qlease.catalog.state.entry import CatalogEntry
@@ -28,6 +27,7 @@ from qlease.catalog.state.regions import (
 from qlease.model.errors import ProgramRefusedError, QleaseError, build_error
 from qlease.model.placement_check import describe_placement_defect
 from qlease.model.program import Placement
+from qlease.model.steps import Steps, run_steps
 from qlease.protocol.catalog_api import User
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import PlaceProgram, ProgramDemand
@@ -35,7 +35,7 @@ from qlease.protocol.node import Environment
 from qlease.runtime.rpc.client import RequestClient
 from qlease.scheduler.admission.conditions import MIN_RETRY_AFTER_S, build_refusal
 from qlease.scheduler.performance.network import IntArray, Network
-from qlease.scheduler.placement.planner import Plan, Steps, measure_placement
+from qlease.scheduler.placement.planner import Plan, measure_placement
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.program import ScheduledProgram
 

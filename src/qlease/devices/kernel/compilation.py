@@ -41,7 +41,9 @@ def compile_kernels() -> None:
     joins.remove_stopped_joins(memory.tables)
     matrix, (int64s, int32s, bytes_) = np.zeros((0, 0), np.int64), (np.zeros(0, code) for code in ("i8", "i4", "u1"))
     packing.pack_groups(matrix, int64s, matrix, matrix, bytes_)
-    graph_rows.fill_rows(memory.tables.rows, int64s, matrix, int64s, int32s.reshape(0, 0), bytes_, int64s)
-    graph_rows.fill_edges(memory.tables.rows, memory.tables.edges, matrix, int32s, int32s)
+    graph_rows.fill_rows(memory.tables.rows, int64s, matrix, int64s, int32s.reshape(0, 0), bytes_, int64s, 0, 0)
+    graph_rows.fill_edges(
+        memory.tables.rows, memory.tables.edges, matrix, int32s, int32s, matrix, np.zeros(3, np.int64), 0, 0
+    )
     with contextlib.suppress(OSError):
         get_cache_marker().touch()

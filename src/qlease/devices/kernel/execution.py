@@ -22,27 +22,36 @@ from qlease.protocol.reports import ATTEMPT_BITS, NUMBER_BITS
 _CORRECTION_SHIFT: Final = 8
 # In `STEP.bits`, the measured bits are followed by the correction.
 CORRECTION_BIT: Final = 4
+_TASKS_PER_INPUT: Final = 256
+# About 3 ms of work.
+_REMAINING_TASKS_PER_CALL: Final = 1 << 16
 
 
 @jit_entry_point
 def process_inputs(tables: Tables, steps: Records, messages: Records) -> int:
     """Take `steps` and then `messages`, while there is space. Return how many that was, or one more when all is done.
 
-    The messages have arrived by `now_ns`. Each step gets its measured `bits`.
+    The messages have arrived by `now_ns`. Each step gets its measured `bits`. One bit can complete millions of frame
+    nodes, so tasks may remain for the next call. Those of a later input go first.
     """
-    counters, count = tables.counters[0], 0
+    counters, count, input_count = tables.counters[0], 0, len(steps) + len(messages)
+    older_tasks, budget = counters.tasks, 0
     while has_headroom(tables):
-        if counters.tasks:
+        if budget and counters.tasks != older_tasks:
+            budget -= 1
             _run_task(tables)
-            continue
-        if count < len(steps):
-            _execute_step(tables, steps[count])
-        elif count < len(steps) + len(messages):
-            _accept_message(tables, messages[count - len(steps)])
+        elif count > input_count:
+            return count
         else:
-            return count + 1
-        count += 1
-    return count
+            older_tasks, budget = counters.tasks, _TASKS_PER_INPUT
+            if count < len(steps):
+                _execute_step(tables, steps[count])
+            elif count < input_count:
+                _accept_message(tables, messages[count - len(steps)])
+            else:
+                older_tasks, budget = 0, _REMAINING_TASKS_PER_CALL
+            count += 1
+    return min(count, input_count)
 
 
 @jit_entry_point

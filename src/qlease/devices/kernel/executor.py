@@ -1,14 +1,15 @@
 """An executor's kernel. It joins steps with messages, and leaves every verdict on real time to its caller."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
 from qlease.devices.kernel import execution
 from qlease.devices.kernel import tables as records
-from qlease.devices.kernel.loading import RunFrame
 from qlease.devices.kernel.memory import KernelMemory
+from qlease.devices.kernel.run_frame import RunFrame
 from qlease.devices.kernel.tables import Records
+from qlease.model.steps import Steps
 from qlease.model.testbed import Testbed
 from qlease.protocol.reports import NUMBER_BITS, RunPlan
 
@@ -23,38 +24,49 @@ class Executor:
         self._memory = KernelMemory(testbed, processor_workers, seed)
         self._processor_count = len(processor_workers)
         self._indices: dict[int, int] = {}
+        # By run that rebuilds its frame, `RunPlan.committed` and the number of its first operation.
+        self._replaying_runs: dict[int, tuple[int, Records]] = {}
         self._sort_runs()
 
-    def start_run(self, plan: RunPlan, tracking_worker: int | None, is_tracker: bool, now_ns: int) -> Records:
-        """Return the values of the frame that already follow from committed bits, as messages."""
-        memory = self._memory
-        self._indices[plan.run] = run = memory.create_run(
+    @property
+    def has_tasks(self) -> bool:
+        """Whether `process_inputs` has left a part of a frame's evaluation to its next call."""
+        return bool(self._memory.counters["tasks"])
+
+    def start_run(self, plan: RunPlan, tracking_worker: int | None) -> None:
+        self._indices[plan.run] = self._memory.create_run(
             number=plan.run, operation_count=plan.operation_count, tracking_worker=tracking_worker or 0
         )
         self._sort_runs()
-        if not is_tracker:
-            return NO_MESSAGES
-        frame = RunFrame(plan)
-        nodes, edges = frame.build_tables(np.array([*plan.placement.processors, -1])[frame.output_parts])
-        first_node, first_edge = (
-            memory.store_segment(run, "frame_nodes", nodes),
-            memory.store_segment(run, "edges", edges),
-        )
+
+    def load_frame(self, plan: RunPlan, process_messages: Callable[[Records], None]) -> Steps[None]:
+        """Become the tracker of a started run. `process_messages` must pass its committed bits to `process_inputs`."""
+        memory, run, frame = self._memory, self._indices[plan.run], RunFrame(plan)
+        processors = np.array([*plan.placement.processors, -1])
+        nodes, edges = yield from frame.build_tables(lambda parts, _: processors[parts])
+        first_node = yield from memory.store_segment(run, "frame_nodes", nodes)
+        first_edge = yield from memory.store_segment(run, "edges", edges)
         record = memory.tables.runs[run]
         record.first_frame_node, record.first_frame_edge, record.frame_node_count = first_node, first_edge, len(nodes)
-        numbers, sources, by_products = frame.list_committed_sources()
-        if not len(numbers):
-            return NO_MESSAGES
-        replayed = np.zeros(len(numbers), records.MESSAGE)
-        replayed["run"], replayed["kind"], replayed["count"] = plan.run, records.SOURCE_MESSAGE, 1
-        replayed["number"], replayed["target"], replayed["value"] = numbers, sources, by_products
-        _, messages = self.process_inputs(NO_STEPS, replayed, now_ns)
-        is_committed = np.frombuffer(plan.committed + b"\0", np.uint8) > 0
-        indices = messages["number"] - plan.first_execution * plan.operation_count
-        return messages.compress(~is_committed.take(indices, mode="clip"))
+        if plan.committed:
+            committed = np.frombuffer(plan.committed + b"\0", np.uint8)
+            self._replaying_runs[plan.run] = plan.first_execution * plan.operation_count, committed
+
+        def replay_sources(numbers: Records, sources: Records, by_products: Records) -> None:
+            replayed = np.zeros(len(numbers), records.MESSAGE)
+            replayed["run"], replayed["kind"], replayed["count"] = plan.run, records.SOURCE_MESSAGE, 1
+            replayed["number"], replayed["target"], replayed["value"] = numbers, sources, by_products
+            process_messages(replayed)
+
+        yield from frame.process_committed_sources(replay_sources)
+        while plan.committed and self.has_tasks:
+            yield
+            process_messages(NO_MESSAGES)
+        self._replaying_runs.pop(plan.run, None)
 
     def stop_run(self, number: int) -> None:
         run = self._indices.pop(number)
+        self._replaying_runs.pop(number, None)
         execution.clear_run(self._memory.tables, run)
         self._memory.free_run(run)
         self._sort_runs()
@@ -78,7 +90,11 @@ class Executor:
         steps["run"], outputs = numbers, (memory.take_output("steps"), memory.take_output("messages"))
         for rows in outputs:
             rows["run"] = memory.tables.runs["number"][rows["run"]]
-        return outputs
+        completed, messages = outputs
+        for number, (first_number, committed) in self._replaying_runs.items():
+            is_committed = committed.take(messages["number"] - first_number, mode="clip") > 0
+            messages = messages.compress(~is_committed | (messages["run"] != number))
+        return completed, messages
 
     def list_open_steps(self) -> Records:
         """Return the steps that wait for a message."""

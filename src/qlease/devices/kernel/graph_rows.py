@@ -1,4 +1,4 @@
-"""Fills the rows and edges of a run from the columns of its `PartGraph`s, in one pass."""
+"""Fills a range of a run's rows, and their edges, from the joined columns of its `PartGraph`s."""
 
 from typing import Final
 
@@ -9,8 +9,11 @@ from qlease.model import part_graph
 
 _MEASUREMENT: Final = part_graph.MEASUREMENT
 # The columns of `parts`.
-PART_COLUMN_COUNT: Final = 5
-_ROW_COUNT, _FIRST_KEY, _PROCESSOR, _GATE_NS, _MEASUREMENT_NS = range(PART_COLUMN_COUNT)
+PART_COLUMN_COUNT: Final = 6
+_FIRST_ROW, _ROW_COUNT, _FIRST_KEY, _PROCESSOR, _GATE_NS, _MEASUREMENT_NS = range(PART_COLUMN_COUNT)
+# The columns of `signals`, whose rows ascend by source. A target of -1 has no row.
+SIGNAL_COLUMN_COUNT: Final = 3
+_SOURCE, _TARGET, _STEP = range(SIGNAL_COLUMN_COUNT)
 
 
 @jit_entry_point
@@ -22,36 +25,65 @@ def fill_rows(
     columns: Records,
     roles: Records,
     paths_ns: Records,
-) -> None:
-    """`columns` has the operations, kinds, ranks and predecessor counts. A row's key is unique within its run."""
-    index = 0
+    start: int,
+    stop: int,
+) -> bool:
+    """`columns` has the operations, kinds, ranks and predecessor counts. A row's key is unique within its run.
+
+    Return False if a remote operation has no routes.
+    """
     for part in range(len(parts)):
-        for _ in range(parts[part, _ROW_COUNT]):
+        first_row = parts[part, _FIRST_ROW]
+        for index in range(max(first_row, start), min(first_row + parts[part, _ROW_COUNT], stop)):
             row, kind = rows[index], columns[1, index]
             row.operation, row.kind, row.rank, row.roles = columns[0, index], kind, columns[2, index], roles[index]
             row.input_count = columns[3, index] + (roles[index] & APPLIES_FRAME != 0)
             row.path_ns, row.processor = paths_ns[index], parts[part, _PROCESSOR]
             row.duration_ns = parts[part, _MEASUREMENT_NS if kind == _MEASUREMENT else _GATE_NS]
             if kind >= REMOTE:
+                if (kind - REMOTE) // 2 + 1 >= len(route_starts):
+                    return False
                 row.first_route = route_starts[(kind - REMOTE) // 2]
                 row.route_count = route_starts[(kind - REMOTE) // 2 + 1] - row.first_route
             keys[index] = parts[part, _FIRST_KEY] + row.operation
-            index += 1
+    return True
 
 
 @jit_entry_point
-def fill_edges(rows: Records, edges: Records, parts: Records, successor_starts: Records, steps: Records) -> None:
-    """Write the edges within parts. `successor_starts` has one entry more than rows for each part."""
-    first_row = edge_count = 0
+def fill_edges(
+    rows: Records,
+    edges: Records,
+    parts: Records,
+    successor_starts: Records,
+    steps: Records,
+    signals: Records,
+    counts: Records,
+    start: int,
+    stop: int,
+) -> None:
+    """Append each row's edges within its part, and then its signals.
+
+    `successor_starts` has one entry more than rows for each part. `counts` has the numbers of `edges`, `steps` and
+    `signals` before row `start`, and is advanced to `stop`.
+    """
+    edge_count, step_count, signal_count = counts[0], counts[1], counts[2]
     for part in range(len(parts)):
-        row_count = parts[part, _ROW_COUNT]
-        for source in range(row_count):
-            row, position = rows[first_row + source], first_row + part + source
-            row.first_edge, row.edge_count = edge_count, successor_starts[position + 1] - successor_starts[position]
-            for index in range(edge_count, edge_count + row.edge_count):
-                step, target = 0, source + steps[index]
+        first_row, row_count = parts[part, _FIRST_ROW], parts[part, _ROW_COUNT]
+        for index in range(max(first_row, start), min(first_row + row_count, stop)):
+            row = rows[index]
+            row.first_edge = edge_count
+            for _ in range(successor_starts[index + part + 1] - successor_starts[index + part]):
+                step, target = 0, index - first_row + steps[step_count]
                 if not 0 <= target < row_count:
                     step, target = divmod(target, row_count)
-                edges[index].step, edges[index].target = step, first_row + target
-            edge_count += row.edge_count
-        first_row += row_count
+                edges[edge_count].step, edges[edge_count].target = step, first_row + target
+                edge_count, step_count = edge_count + 1, step_count + 1
+            while signal_count < len(signals) and signals[signal_count, _SOURCE] == index:
+                if signals[signal_count, _TARGET] >= 0:
+                    edge = edges[edge_count]
+                    edge.target, edge.step = signals[signal_count, _TARGET], signals[signal_count, _STEP]
+                    edge.is_signal = 1
+                    edge_count += 1
+                signal_count += 1
+            row.edge_count = edge_count - row.first_edge
+    counts[0], counts[1], counts[2] = edge_count, step_count, signal_count

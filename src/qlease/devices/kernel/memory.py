@@ -12,8 +12,12 @@ from qlease.devices.kernel.joins import copy_joins, remove_stopped_joins
 from qlease.devices.kernel.space import compute_headroom
 from qlease.devices.kernel.tables import NEVER_NS, Records, Tables
 from qlease.model.ranges import add_range
+from qlease.model.steps import Steps, process_slices
 from qlease.model.testbed import Testbed
 
+# Filling this many records takes about 2 ms in memory that was never used.
+RECORDS_PER_STEP: Final = 16_384
+_BYTES_PER_STEP: Final = 1 << 20
 _RANDOM_BATCH_LENGTH: Final = 8192
 _MAX_SCANNED_ENTRIES_PER_JOIN: Final = 16
 # Copying the segments of many runs would stall the worker, and zeroed pages take no memory until they are written.
@@ -45,6 +49,23 @@ def view_bytes(array: Records) -> Records:
 
 def copy_records(array: Records) -> Records:
     return view_bytes(array).copy().view(array.dtype)
+
+
+def concatenate_arrays(contents: Sequence[memoryview], dtype: type) -> Steps[Records]:
+    """Return the items of `contents`, which are views of bytes, as one writable array."""
+    if (size := sum(map(len, contents))) <= _BYTES_PER_STEP:
+        return np.frombuffer(bytearray().join(contents), dtype)
+    joined, start, step_start = np.empty(size, np.uint8), 0, 0
+    for content in contents:
+        yield from _copy_bytes(np.frombuffer(content, np.uint8), joined[start : (start := start + len(content))])
+        if start - step_start > _BYTES_PER_STEP:
+            step_start = start
+            yield
+    return joined.view(dtype)
+
+
+def _copy_bytes(source: Records, destination: Records) -> Steps[None]:
+    return process_slices(len(source), _BYTES_PER_STEP, lambda part: np.copyto(destination[part], source[part]))
 
 
 class KernelMemory:
@@ -82,13 +103,18 @@ class KernelMemory:
         self.tables.runs[run] = tuple(values.values())
         return run
 
-    def store_segment(self, run: int, name: str, content: Records) -> int:
+    def store_segment(self, run: int, name: str, content: Records) -> Steps[int]:
         """Copy `content` to the array `name` until `free_run`, and return its offset."""
         if not len(content):
             return 0
         start = self._allocate(name, len(content))
         self._segments[run].append((name, start, start + len(content)))
-        view_bytes(getattr(self.tables, name))[start : start + len(content)] = view_bytes(content)
+
+        def copy_slice(selected: slice) -> None:
+            # Another run may have replaced the array since the last step.
+            view_bytes(getattr(self.tables, name))[start:][selected] = view_bytes(content)[selected]
+
+        yield from process_slices(len(content), RECORDS_PER_STEP, copy_slice)
         return start
 
     def free_run(self, run: int) -> None:

@@ -1,33 +1,51 @@
-"""Compiled code checks no index, so a worker checks each plan against its graphs before the kernel loads it."""
+"""Compiled code checks no index, so a worker checks each plan before its kernel gets it."""
 
-from itertools import chain, pairwise
+from collections.abc import Sequence
+from itertools import pairwise
+from typing import Final
 
-import numpy as np
+from msgspec.structs import replace
 
-from qlease.devices.kernel.loading import RunFrame
-from qlease.model.part_graph import REMOTE, decode_part_graph
 from qlease.model.placement_check import describe_route_defect
+from qlease.model.steps import Steps, process_slices
 from qlease.model.testbed import Testbed
 from qlease.protocol.reports import RunPlan
 
+_EDGES_PER_STEP: Final = 256
 
-def describe_plan_defect(testbed: Testbed, plan: RunPlan) -> str | None:
-    """Return why `plan` would index outside its tables or `testbed`, or None. An executor's plan has no parts."""
-    placement, neighbors = plan.placement, testbed.neighbors
-    if defect := describe_route_defect(plan.edges, placement):
-        return defect
-    if max(placement.collect_processors()) >= len(neighbors):
-        return "it names a processor that does not exist"
-    if plan.frame and RunFrame(plan).output_parts.max(initial=0) >= len(placement.processors):
-        return "its frame has a part without a processor"
-    if not plan.parts:
-        return None
-    for first, second in set(chain.from_iterable(map(pairwise, set(chain.from_iterable(placement.routes))))):
-        if second not in neighbors[first]:
-            return f"no link joins processor {first} to processor {second}"
-    if [part.part for part in plan.parts] != list(range(len(placement.processors))):
-        return "its parts do not match its processors"
-    kinds = np.frombuffer(b"".join(decode_part_graph(part.graph).kinds for part in plan.parts), np.int32)
-    if kinds.max(initial=0) >= REMOTE + 2 * len(plan.edges):
-        return "a remote operation has no route"
-    return None
+
+class PlanError(Exception):
+    """A plan would index outside its own tables or the testbed."""
+
+
+def check_condition(is_valid: object, defect: str) -> None:
+    if not is_valid:
+        raise PlanError(defect)
+
+
+def has_known_processors(testbed: Testbed, plan: RunPlan) -> bool:
+    processors = plan.placement.collect_processors()
+    return bool(plan.placement.processors) and min(processors) >= 0 and max(processors) < len(testbed.processors)
+
+
+def check_routes(plan: RunPlan) -> Steps[None]:
+    """Raise `PlanError` unless the placement of `plan` joins the parts of each of its edges."""
+    placement = plan.placement
+
+    def check_edges(edges: slice) -> None:
+        selected = replace(
+            placement, routes=placement.routes[edges], purification_rounds=placement.purification_rounds[edges]
+        )
+        defect = describe_route_defect(plan.edges[edges], selected)
+        check_condition(defect is None, str(defect))
+
+    check_condition(len(placement.routes) == len(plan.edges), "it lacks the routes of an edge, or has others")
+    check_condition(len(placement.purification_rounds) in (0, len(plan.edges)), "it lacks the rounds of an edge")
+    return process_slices(len(plan.edges), _EDGES_PER_STEP, check_edges)
+
+
+def list_checked_links(testbed: Testbed, route: Sequence[int]) -> list[int]:
+    """Like `Testbed.list_route_links`, but raise `PlanError` for a hop that is no link."""
+    links = [testbed.neighbors[first].get(second, -1) for first, second in pairwise(route)]
+    check_condition(-1 not in links, "a hop of a route is no link")
+    return links

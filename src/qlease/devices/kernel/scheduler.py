@@ -1,18 +1,22 @@
 """The controller's kernel. Its results depend only on its seed and on the calls that it gets."""
 
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Sequence
+from typing import Final, NamedTuple
 
 import numpy as np
 
 from qlease.devices.kernel import scheduling
 from qlease.devices.kernel.hardware import configure_links
 from qlease.devices.kernel.loading import RunTables, convert_swapping
-from qlease.devices.kernel.memory import KernelMemory
+from qlease.devices.kernel.memory import RECORDS_PER_STEP, KernelMemory
 from qlease.devices.kernel.tables import NEVER_NS, Records
 from qlease.model.settings import Settings
+from qlease.model.steps import Steps, process_slices, run_steps
 from qlease.model.testbed import Testbed
 from qlease.protocol.reports import Lease
+
+# One event can send a bit to many operations. The output stops growing here, so sending it takes a few milliseconds.
+_MAX_GROWING_STEP_COUNT: Final = 4096
 
 
 class Schedule(NamedTuple):
@@ -63,9 +67,15 @@ class Scheduler:
 
     def start_run(self, tables: RunTables, lease: Lease, time_ns: int) -> int:
         """Start at `time_ns`, or after the events that have already run. Return that time."""
-        memory, inputs = self._memory, tables.inputs
-        self._indices[lease.run] = run = memory.create_run(
-            number=lease.run,
+        start_ns = run_steps(self.load_run(tables, lease.run, lambda: time_ns))
+        self.set_lease(lease, time_ns)
+        return start_ns
+
+    def load_run(self, tables: RunTables, number: int, get_time_ns: Callable[[], int]) -> Steps[int]:
+        """Like `start_run`, but no operation starts before `set_lease`. Each step uses the present `get_time_ns()`."""
+        memory = self._memory
+        self._indices[number] = run = memory.create_run(
+            number=number,
             operation_count=tables.operation_count,
             executions=tables.executions,
             execution_path_ns=tables.execution_path_ns,
@@ -85,15 +95,21 @@ class Scheduler:
             ("first_frame_edge", "edges", tables.frame_edges),
         ):
             if len(content):
-                memory.tables.runs[field][run] = memory.store_segment(run, array_name, content)
+                offset = yield from memory.store_segment(run, array_name, content)
+                memory.tables.runs[field][run] = offset
         memory.allow_hop_count(int(tables.routes["hop_count"].max(initial=1)), tables.swapping.quality is not None)
-        start_ns = self._convert_input_time(time_ns)
-        while len(inputs := inputs[scheduling.add_initial_inputs(memory.tables, run, inputs, start_ns) :]):
-            memory.provide_headroom()
+
+        def add_inputs(selected: slice) -> None:
+            inputs, time_ns = tables.inputs[selected], self._convert_input_time(get_time_ns())
+            while len(inputs := inputs[scheduling.add_initial_inputs(memory.tables, run, inputs, time_ns) :]):
+                memory.provide_headroom()
+            self._update_next_event()
+
+        yield from process_slices(len(tables.inputs), RECORDS_PER_STEP, add_inputs)
+        start_ns = self._convert_input_time(get_time_ns())
         if self._settings.is_pooling:
             self._pool_links[run] = np.setdiff1d(tables.stops["link"], [-1]).astype(np.int64)
             self._change_pools(run, self._pool_links[run], 1, start_ns)
-        self.set_lease(lease, time_ns)
         return start_ns + self.pause_ns
 
     def set_lease(self, lease: Lease, time_ns: int) -> None:
@@ -103,7 +119,9 @@ class Scheduler:
         self._update_next_event()
 
     def stop_run(self, number: int) -> None:
-        run = self._indices.pop(number)
+        """A run that `load_run` has not reached is ignored."""
+        if (run := self._indices.pop(number, None)) is None:
+            return
         while not scheduling.clear_run(self._memory.tables, run):
             self._memory.provide_headroom()
         if run in self._pool_links:
@@ -119,7 +137,7 @@ class Scheduler:
         # A return for lack of space restarts the count, which the growth of the arrays makes rare.
         for _ in range(2):
             self._next_ns = int(scheduling.run_events(self._memory.tables, max_event_count))
-            if self.next_event_ns > horizon_ns:
+            if self.next_event_ns > horizon_ns or self._counters["step_count"] >= _MAX_GROWING_STEP_COUNT:
                 break
             self._memory.provide_headroom()
         return pause_ns

@@ -10,15 +10,17 @@ from msgspec.structs import replace
 from qlease.devices.backpressure import BacklogEstimator
 from qlease.devices.herald_copier import HeraldCopier
 from qlease.devices.host import DeviceHost, Run
-from qlease.devices.kernel.loading import load_plan
+from qlease.devices.kernel.loading import load_plan_in_steps
+from qlease.devices.kernel.plan_check import check_routes
 from qlease.devices.kernel.scheduler import Schedule, Scheduler
 from qlease.devices.kernel.tables import NEVER_NS, RESERVATION_ROW, Records
+from qlease.devices.load_queue import LoadQueue
 from qlease.devices.messages import BackbonePart, ChannelMessage, RunReady, SchedulePart
 from qlease.devices.region import tracing
 from qlease.devices.region.grouping import NO_ROWS, pack_groups, select_rows
 from qlease.devices.region.reporting import report_heralds
 from qlease.devices.region.start_gate import StartGate
-from qlease.model.time_units import MILLISECOND
+from qlease.model.steps import Steps
 from qlease.protocol.reports import ReadyReport, RunPlan
 
 # About 10 ms of work, after which a turn's messages leave.
@@ -27,7 +29,6 @@ MAX_EVENTS_PER_TURN: Final = 32_768
 MAX_BUSY_FRACTION: Final = 0.85
 # A step can wait for the turn of its executor that is under way, and for its own. So can its bits.
 BACKLOG_WAIT_COUNT: Final = 4
-MAX_LOADING_NS: Final = 5 * MILLISECOND
 
 SchedulerT = TypeVar("SchedulerT", bound=Scheduler, covariant=True)
 
@@ -69,8 +70,8 @@ class Controller(Generic[SchedulerT]):
         self.copier = HeraldCopier(host, worker)
         self._children: dict[int, set[int]] = {}
         self._waiting: dict[int, WaitingRun] = {}
-        # In their order, the waiting runs that are ready.
-        self._startable: dict[int, None] = {}
+        # The waiting runs that are ready.
+        self._loads = LoadQueue(host)
         self._started: set[int] = set()
         is_backbone = worker == host.layout.controller and bool(host.layout.regional_controllers)
         self._gate = StartGate(host.events.real_ns) if is_backbone else None
@@ -78,7 +79,7 @@ class Controller(Generic[SchedulerT]):
 
     def list_busy_runs(self) -> list[int]:
         """Return the runs that are right to have no new result."""
-        return [*self.scheduler.list_busy_runs(self._events.real_ns), *self._held_runs]
+        return [*self.scheduler.list_busy_runs(self._events.real_ns), *self._held_runs, *self._loads]
 
     def take_load(self) -> tuple[int, int]:
         """Return the number of heralds since the last call, and for how long the testbed has paused."""
@@ -108,19 +109,19 @@ class Controller(Generic[SchedulerT]):
 
     def stop_run(self, run: int) -> None:
         del self._children[run]
-        self._startable.pop(run, None)
+        self._loads.remove_run(run)
         self._held_runs.pop(run, None)
         self._waiting.pop(run, None)
-        if run in self._started:
-            self._started.remove(run)
-            self.scheduler.stop_run(run)
+        self._started.discard(run)
+        self.scheduler.stop_run(run)
 
     def handle_restart(self, worker: int) -> None:
         """Roll back the runs whose steps an earlier process of `worker` may have lost, and await it for the others."""
         for number in [number for number, children in self._children.items() if worker in children]:
             if number in self._waiting:
                 self._waiting[number].missing_workers.add(worker)
-                self._startable.pop(number, None)
+                self._loads.remove_run(number)
+                self.scheduler.stop_run(number)
                 self._held_runs.pop(number, None)
             else:
                 self._host.fault_run(self._host.runs[number])
@@ -128,14 +129,15 @@ class Controller(Generic[SchedulerT]):
     def run_timers(self) -> None:
         """The worker calls this periodically."""
         if self._gate:
-            started_count = len(self._started) + len(self._startable)
-            self._startable |= dict.fromkeys(self._gate.release_runs(started_count, self._events.real_ns))
+            started_count = len(self._started) + len(self._loads)
+            for number in self._gate.release_runs(started_count, self._events.real_ns):
+                self._queue_load(number)
 
     def get_next_due_ns(self) -> int:
         """Return the network time of the next turn."""
         if self.copier.is_behind():
             return NEVER_NS
-        return max(self._events.real_ns if self._startable else self._get_turn_due_ns(), self._idle_until_ns)
+        return max(self._events.real_ns if self._loads else self._get_turn_due_ns(), self._idle_until_ns)
 
     def advance(self) -> None:
         if self._events.real_ns >= self._idle_until_ns and not self.copier.is_behind():
@@ -151,7 +153,7 @@ class Controller(Generic[SchedulerT]):
 
     def _run_turn(self) -> None:
         host, events = self._host, self._events
-        self._start_runs()
+        self._loads.run_steps()
         if self._get_turn_due_ns() > events.real_ns:
             return
         for session in host.sessions.values():
@@ -203,25 +205,27 @@ class Controller(Generic[SchedulerT]):
 
     def _queue_if_ready(self, run: Run) -> None:
         waiting = self._waiting[run.number]
-        if waiting.missing_workers or run.number in self._startable or not self._is_leased(run.session.expires_ns):
+        if waiting.missing_workers or run.number in self._loads or not self._is_leased(run.session.expires_ns):
             return
-        if not (self._gate and self._gate.try_hold(run, waiting.plan, len(self._started) + len(self._startable))):
-            self._startable[run.number] = None
+        if not (self._gate and self._gate.try_hold(run, waiting.plan, len(self._started) + len(self._loads))):
+            self._queue_load(run.number)
 
-    def _start_runs(self) -> None:
-        """Load plans for a part of a turn. Many at once would delay the reports until all runs are rolled back."""
-        host, end_ns = self._host, self._host.timeline.now_ns + MAX_LOADING_NS
-        while self._startable and host.timeline.now_ns < end_ns:
-            run = host.runs[next(iter(self._startable))]
-            del self._startable[run.number]
-            waiting = self._waiting.pop(run.number)
-            self._started.add(run.number)
-            self.scheduler.start_run(
-                load_plan(host.testbed, host.layout.settings, waiting.plan),
-                run.lease,
-                max(self._events.real_ns + self._compute_lead_ns(run), waiting.ready_ns),
-            )
-            self._events.read_clock()
+    def _start_run(self, number: int) -> Steps[None]:
+        """The run counts as waiting until it is loaded, so that a restart of its executor only delays it."""
+        host, run, waiting = self._host, self._host.runs[number], self._waiting[number]
+
+        def get_start_ns() -> int:
+            return max(self._events.real_ns + self._compute_lead_ns(run), waiting.ready_ns)
+
+        yield from check_routes(waiting.plan)
+        tables = yield from load_plan_in_steps(host.testbed, host.layout.settings, waiting.plan)
+        yield from self.scheduler.load_run(tables, number, get_start_ns)
+        del self._waiting[number]
+        self._started.add(number)
+        self.scheduler.set_lease(run.lease, get_start_ns())
+
+    def _queue_load(self, number: int) -> None:
+        self._loads.add_load(self._waiting[number].plan, self._start_run(number))
 
     def _report_heralds(self, records: Records) -> None:
         reservations = []

@@ -3,7 +3,6 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable
-from itertools import chain
 from typing import Final
 
 import numpy as np
@@ -17,6 +16,7 @@ from qlease.devices.messages import BackbonePart, ChannelMessage, LinkShares, Ru
 from qlease.devices.region import tracing
 from qlease.devices.region.control import Controller
 from qlease.devices.region.grouping import select_rows
+from qlease.model.placement_check import collect_hops
 from qlease.model.slots import count_backbone_slots
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.compression import decompress_frame
@@ -75,8 +75,8 @@ class RegionalController(Controller[RegionScheduler]):
     def add_run(self, plan: RunPlan) -> None:
         super().add_run(plan)
         layout, testbed, processors = self._host.layout, self._host.testbed, plan.placement.collect_processors()
-        links = chain.from_iterable(map(testbed.list_route_links, set(chain.from_iterable(plan.placement.routes))))
-        self._links[plan.run] = {link for link in links if layout.generator_workers[link] == self._worker}
+        links = (testbed.neighbors[first].get(second, -1) for first, second in collect_hops(plan.placement))
+        self._links[plan.run] = {link for link in links if link >= 0 and layout.generator_workers[link] == self._worker}
         if layout.get_run_controller(processors) != self._worker:
             self._crossing[plan.run] = [
                 p for p in sorted(processors) if layout.processor_controllers[p] == self._worker

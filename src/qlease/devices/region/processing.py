@@ -9,12 +9,14 @@ import numpy as np
 from qlease.devices.backpressure import RowCostMeter
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel import tables
-from qlease.devices.kernel.executor import Executor
+from qlease.devices.kernel.executor import NO_STEPS, Executor
 from qlease.devices.kernel.tables import Records
+from qlease.devices.load_queue import LoadQueue
 from qlease.devices.messages import SchedulePart
 from qlease.devices.pacing import EXECUTOR_HOLD_SHARE, MAX_LEAD_STALL_NS, RELAY_HOLD_SHARE
 from qlease.devices.region import reporting, tracing
 from qlease.devices.region.grouping import group_rows, select_rows, sort_rows
+from qlease.model.steps import Steps
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
 from qlease.model.timing import compute_max_age_ns, compute_usable_lifetime_ns
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
@@ -43,14 +45,25 @@ class StepProcessor:
         self._steps, self._locals, self._messages = bytearray(), bytearray(), bytearray()
         self._due_ns = tables.NEVER_NS
         self.cost_meter = RowCostMeter()
+        self.loads = LoadQueue(host)
 
-    def start_run(self, run: Run, plan: RunPlan) -> None:
+    def start_run(self, run: Run, plan: RunPlan, on_ready: Callable[[], None]) -> None:
+        """Call `on_ready` once this executor can take the steps and the bits of `run`."""
         if (shortfall_ns := self._lifetime_ns - compute_usable_lifetime_ns(self._host.testbed, plan.lifetime_ns)) > 0:
             self._shortfalls_ns[run.number] = shortfall_ns
-        is_tracker = run.tracking_worker == self._worker
-        self._send_messages(self._executor.start_run(plan, run.tracking_worker, is_tracker, self._events.real_ns))
+        self._executor.start_run(plan, run.tracking_worker)
+
+        def load_frame() -> Steps[None]:
+            yield from self._executor.load_frame(plan, partial(self._process_inputs, NO_STEPS))
+            on_ready()
+
+        if run.tracking_worker == self._worker:
+            self.loads.add_load(plan, load_frame())
+        else:
+            on_ready()
 
     def stop_run(self, run: int) -> None:
+        self.loads.remove_run(run)
         self._executor.stop_run(run)
         self._shortfalls_ns.pop(run, None)
 
@@ -70,7 +83,7 @@ class StepProcessor:
         self._due_ns = min(self._due_ns, self._events.real_ns + hold_ns)
 
     def get_next_due_ns(self) -> int:
-        return self._due_ns
+        return self._events.real_ns if self.loads else self._due_ns
 
     def advance(self) -> None:
         if self._due_ns > self._events.real_ns:
@@ -81,7 +94,7 @@ class StepProcessor:
             local_rows = select_rows(local_rows, self._executor.mark_started(local_rows))
             self.cost_meter.add_rows(0, len(local_rows))
             self._report_when_due(reporting.report_local_rows, local_rows, local_rows["finished_ns"])
-        if self._steps or self._messages:
+        if self._steps or self._messages or self._executor.has_tasks:
             steps, messages = np.frombuffer(self._steps, tables.STEP), np.frombuffer(self._messages, tables.MESSAGE)
             self._steps, self._messages = bytearray(), bytearray()
             self._process_inputs(steps, messages)
@@ -110,6 +123,8 @@ class StepProcessor:
         self._send_messages(outgoing)
         if len(completed):
             self._finish_steps(completed)
+        if executor.has_tasks:
+            self._due_ns = self._events.real_ns
 
     def _finish_steps(self, steps: Records) -> None:
         """Check the steps against a clock reading that follows their computation, and report those that are in time."""

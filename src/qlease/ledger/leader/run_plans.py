@@ -82,7 +82,7 @@ class PlanBuilder:
         if run not in self._starting_points:
             if run in self._failing_runs or self.fail_if_misplaced(program):
                 return False
-            self._starting_points[run] = StartingPoint(program.record, program.progress)
+            self._starting_points[run] = StartingPoint(program.record, program.progress, program.compiled)
             if not self._starting_points[run].is_complete:
                 self._unprepared_runs.append((run, program))
         return self._starting_points[run].is_complete

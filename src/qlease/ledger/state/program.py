@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection
-from itertools import chain, pairwise, zip_longest
+from itertools import chain, zip_longest
 
 import msgspec
 
@@ -15,6 +15,7 @@ from qlease.ledger.state.records import LiveProgramRecord, OpenPair, RunRecord
 from qlease.ledger.stored.blob_store import PROGRAM_BLOB, BlobStore, is_migrated
 from qlease.ledger.stored.programs import ProgramStore
 from qlease.ledger.tables import pack_pair_rows
+from qlease.model.placement_check import collect_hops
 from qlease.model.portable_math import compute_exp
 from qlease.model.program import Placement, PointRange, ProgramState, ProgramStatus
 from qlease.model.testbed import Testbed
@@ -99,7 +100,7 @@ class Program:
         neighbors = self._testbed.neighbors
         return placement is None or (
             max(placement.processors, default=0) < len(neighbors)
-            and all(first < len(neighbors) and second in neighbors[first] for first, second in _list_hops(placement))
+            and all(first < len(neighbors) and second in neighbors[first] for first, second in collect_hops(placement))
         )
 
     def set_devices(self, layout: Layout, testbed: Testbed) -> None:
@@ -300,7 +301,7 @@ class Program:
         processors = placement.collect_processors()
         if self._has_controller:
             return sorted(layout.list_run_workers(processors))
-        workers, hops = {layout.processor_workers[processor] for processor in processors}, _list_hops(placement)
+        workers, hops = {layout.processor_workers[processor] for processor in processors}, collect_hops(placement)
         return sorted(workers.union(layout.link_workers[self._testbed.list_route_links(hop)[0]] for hop in hops))
 
 
@@ -323,11 +324,6 @@ def add_events(counters: dict[str, int], programs: Collection[Program]) -> dict[
         **Counter(chain.from_iterable(map(Program.list_final_events, programs))),
     }
     return totals | {name: totals.get(name, 0) + count for name, count in counts.items()}
-
-
-def _list_hops(placement: Placement) -> set[tuple[int, int]]:
-    """Thousands of routes share a few hundred hops."""
-    return set(chain.from_iterable(map(pairwise, set(chain.from_iterable(placement.routes)))))
 
 
 def _convert_to_seconds(time_us: int | None) -> float | None:

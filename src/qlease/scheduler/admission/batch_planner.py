@@ -13,10 +13,11 @@ import numpy as np
 
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Demand
+from qlease.model.steps import Steps
 from qlease.scheduler.admission.estimate import estimate_reserve_s, estimate_run_time_s
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import IntArray, Network, compute_mean
-from qlease.scheduler.placement.planner import Plan, Steps, get_placement_key, measure_placement, plan_program
+from qlease.scheduler.placement.planner import Plan, get_placement_key, measure_placement, plan_program
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.capacity import Capacity, check_data_qubits, find_hot_resource
 from qlease.scheduler.reservations.deadline_guard import DeadlineGuard, get_batch_key

@@ -5,6 +5,7 @@ from collections.abc import Callable, Hashable, Iterator
 
 from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.program import Demand
+from qlease.model.steps import Steps
 from qlease.protocol.storage_usage import estimate_disk_bytes
 from qlease.scheduler.admission.batch_planner import ProgramSequence, SequencePlans
 from qlease.scheduler.admission.conditions import (
@@ -19,7 +20,7 @@ from qlease.scheduler.admission.memory import MemoryBudget
 from qlease.scheduler.admission.route_latency import check_route_latency
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import Network
-from qlease.scheduler.placement.planner import Plan, Steps, get_placement_key, plan_on_idle_network
+from qlease.scheduler.placement.planner import Plan, get_placement_key, plan_on_idle_network
 from qlease.scheduler.reservations.dispatch import Dispatcher
 from qlease.scheduler.reservations.program import Blocker, ScheduledProgram
 from qlease.scheduler.reservations.shares import Account

@@ -5,13 +5,14 @@ import dataclasses
 import itertools
 import logging
 import pkgutil
-from collections.abc import Generator, Hashable, Sequence
-from typing import NamedTuple, TypeVar
+from collections.abc import Hashable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from qlease.model.errors import InvalidInputError, ProgramRefusedError
 from qlease.model.program import Demand, Placement
+from qlease.model.steps import Steps
 from qlease.model.swapping import Swapping, check_swapping_options
 from qlease.scheduler.performance.footprint import Footprint, FootprintBuilder
 from qlease.scheduler.performance.load import Load
@@ -22,10 +23,6 @@ from qlease.scheduler.placement.load_aware import LoadAwarePolicy
 from qlease.scheduler.placement.routing import find_static_route, replace_wasteful_routes
 from qlease.scheduler.placement.shortest_path import ShortestPathPolicy
 from qlease.scheduler.policy import PlacementPolicy, PlacementRequest
-
-T = TypeVar("T")
-# A computation that yields every few milliseconds, so that its caller's event loop keeps running.
-Steps = Generator[None, None, T]
 
 BUILT_IN_POLICIES: dict[str, type[PlacementPolicy]] = {
     "load-aware": LoadAwarePolicy,

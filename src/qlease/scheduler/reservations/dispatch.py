@@ -11,12 +11,13 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from qlease.model.errors import ProgramRefusedError
+from qlease.model.steps import Steps
 from qlease.scheduler.admission.batch_planner import BatchPlanner, SequencePlans
 from qlease.scheduler.admission.quota_gate import QuotaGate
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.network import IntArray, Network
 from qlease.scheduler.placement.confinement import describe_qubit_shortage
-from qlease.scheduler.placement.planner import Plan, Steps, has_usable_routes, is_costly_to_plan, plan_program
+from qlease.scheduler.placement.planner import Plan, has_usable_routes, is_costly_to_plan, plan_program
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.backfill import ReservationTable
 from qlease.scheduler.reservations.capacity import Capacity, check_data_qubits
