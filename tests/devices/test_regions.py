@@ -360,3 +360,18 @@ def test_regions_end_and_return_with_the_slots_of_a_testbed_update():
 @pytest.mark.parametrize("index", [*range(8), *range(FIRST_MAP_CHANGE_SEED, FIRST_MAP_CHANGE_SEED + 2)])
 def test_random_faults_break_no_promise(index):
     assert_no_violation(run_seed(FIRST_REGIONAL_SEED + index).report)
+
+
+def test_crossing_program_starts_although_one_hop_pairs_fill_its_processors():
+    timing = {"attempt_period_us": 1000, "gate_duration_us": 450, "measurement_duration_us": 5000, "link_delay_us": 50}
+    links = (*((index, index + 1) for index in range(0, 40, 2)), *((index, index + 2) for index in range(38)))
+    spec = TestbedSpec(
+        40, links, pair_lifetime_ms=60, coordinator_round_trip_ms=(5, 5), success_probability=1, **timing
+    )
+    cluster = SimulatedCluster(layout := build_layout(spec, 5, region_count=2, coordinator_count=1))
+    assert len(set(layout.processor_regions[:20])) == 1 and layout.processor_regions[20] != layout.processor_regions[0]
+    local_links = [link for link in links if max(link) < 20] * 12
+    local = submit_gates(cluster, [end for link in local_links for end in link], len(local_links), 200, "bob")
+    job = submit_gates(cluster, range(2, 22, 2), 5, 1, "ada", at_ms=500)
+    assert cluster.simulator.wait_until(lambda: job.is_done, 2 * SECOND) and not local.is_done
+    assert job.status.finished_at - job.status.submitted_at < 1 and job.status.rollback_count == 0

@@ -269,3 +269,18 @@ def test_final_state_is_hidden_until_its_commit_is_confirmed_but_a_late_herald_i
     assert shard.list_pair_states("a") == ["consumed", "consumed", "lease_revoked"]
     pairs = iterate_pairs(LedgerQueries(shard.state).read_pairs("a", None, 0))
     assert {pair.finalized_at for pair in pairs} == {(entry_us + 7000) / 1e6}
+
+
+@pytest.mark.parametrize(("protocol_version", "expected_count"), [(9, 200), (10, 0)])
+def test_aborted_attempt_does_not_stay_for_a_long_pair_lifetime(monkeypatch, protocol_version, expected_count):
+    """Protocol version 9 keeps it, as release 0.7.0 did."""
+    testbed = build_line_testbed(3, pair_lifetime_ms=120_000)
+    monkeypatch.setitem(globals(), "LAYOUT", build_layout(testbed, protocol_version=protocol_version))
+    shard = Shard()
+    run = shard.start_program("a")
+    items = [item for attempt in range(100) for item in list_attempt_items(run, 0, attempt)[1:3]]
+    shard.send_items(*items, aborts=[AbortReport(run, attempt, Outcome.SWAP_FAILURE) for attempt in range(100)])
+    for _ in range(40):
+        shard.send_items()
+    assert len(shard.state._joiner.attempts._rows) == expected_count
+    assert shard.list_pair_states("a") == ["swap_failure"] * 100 and shard.state.programs["a"].record.run == run

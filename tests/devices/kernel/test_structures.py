@@ -5,9 +5,11 @@ from random import Random
 import numpy as np
 import pytest
 
-from qlease.devices.kernel import events, heap, joins, tables
+from qlease.devices.kernel import events, heap, joins, slot_loans, tables
 from qlease.devices.kernel.executor import NO_STEPS, Executor
 from qlease.devices.kernel.memory import KernelMemory
+from qlease.devices.kernel.sharing import BackboneScheduler, RegionScheduler
+from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed, TestbedSpec
 
 TESTBED = Testbed(TestbedSpec(2, ((0, 1),)))
@@ -46,6 +48,35 @@ def test_events_leave_in_order_of_time_within_and_beyond_the_wheel(max_delay_ns)
         else:
             time_ns = int(memory.counters.now_ns) + random.randrange(max_delay_ns)
             times_ns[events.schedule_event(memory.tables, time_ns, tables.START_ROW, run, 0)] = time_ns
+
+
+def test_obsolete_events_behind_a_valid_one_take_no_memory():
+    memory, times_ns = KernelMemory(TESTBED, [0, 0], 0), []
+    memory.tables.wheel, run = np.zeros(events.WHEEL_LENGTH, np.int64), memory.create_run(number=0)
+    for count in range(30_000):
+        memory.provide_headroom()
+        index = events.schedule_event(memory.tables, (1 << 40) + count * 7919 % 30_011, tables.START_ROW, run, 0)
+        if count % 100:
+            memory.tables.nodes[index].version = -1
+        else:
+            times_ns.append(memory.tables.nodes[index].key)
+    assert len(memory.tables.nodes) < 5000
+    for time_ns in sorted(times_ns):
+        index = events.find_next_event(memory.tables)
+        assert memory.tables.nodes[index].key == time_ns
+        events.remove_event(memory.tables, index)
+    assert events.find_next_event(memory.tables) == 0
+
+
+def test_slot_use_beyond_its_type_stands_for_all_of_the_backbones_slots():
+    testbed = Testbed(TestbedSpec(2, ((0, 1),), communication_qubits=100_000))
+    backbone, region = (type_(testbed, Settings(), [0, 0], 0) for type_ in (BackboneScheduler, RegionScheduler))
+    region.set_backbone_slots(0, 50_000)
+    slot_loans.change_free_slots(backbone._memory.tables, 0, -40_000)
+    backbone.skip_idle_time(100_000_000)
+    region.skip_idle_time(50_000_000)
+    region.add_slot_use(np.arange(2), *backbone.take_slot_use())
+    assert slot_loans._find_backbone_peak(region._memory.tables, 0) == 50_000
 
 
 def test_joins_keep_their_values_through_removals_and_growth():

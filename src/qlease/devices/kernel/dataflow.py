@@ -178,7 +178,8 @@ def _match_ends(tables: Tables, run: int, execution: int, index: int, signal_cou
     ready_ns = max(ready_ns, join.time_ns)
     remove_join(tables, join_index)
     slack_ns = _measure_slack_ns(tables, attempt_index, row.path_ns - execution * record.execution_path_ns)
-    attempt.deadline_ns = ready_ns + record.allowance_ns + min(_SLACK_FACTOR * slack_ns, counters.max_slack_ns)
+    slack_ns = min(_SLACK_FACTOR * min(slack_ns, counters.max_slack_ns), counters.max_slack_ns)
+    attempt.deadline_ns = ready_ns + record.allowance_ns + slack_ns
     schedule_event(tables, ready_ns, BEGIN_ATTEMPT, attempt_index, 0)
 
 

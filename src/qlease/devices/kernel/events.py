@@ -8,6 +8,7 @@ from typing import Final
 
 from qlease.devices.kernel.heap import (
     create_node,
+    delete_obsolete_nodes,
     delete_obsolete_roots,
     free_node,
     is_obsolete,
@@ -20,6 +21,7 @@ from qlease.devices.kernel.tables import Tables
 # A bucket lasts 33 us, and the wheel spans 134 ms.
 WHEEL_LENGTH: Final = 4096
 _BUCKET_SHIFT: Final = 15
+_MIN_DISTANT_BUDGET: Final = 1024
 
 
 @jit
@@ -35,6 +37,11 @@ def insert_event(tables: Tables, index: int) -> None:
     """Take a node that is in no heap. Its key must not be before the present time."""
     counters, bucket = tables.counters[0], tables.nodes[index].key >> _BUCKET_SHIFT
     if bucket - (counters.now_ns >> _BUCKET_SHIFT) >= WHEEL_LENGTH:
+        if counters.distant_budget == 0:
+            # Under a long pair lifetime, one valid event would keep all later obsolete ones in memory.
+            counters.distant_events, kept_count = delete_obsolete_nodes(tables, counters.distant_events)
+            counters.distant_budget = kept_count + _MIN_DISTANT_BUDGET
+        counters.distant_budget -= 1
         counters.distant_events = merge_heaps(tables.nodes, counters.distant_events, index)
         return
     if counters.wheel_count == 0 or bucket < counters.wheel_bucket:

@@ -20,6 +20,9 @@ from qlease.protocol.pooling import compute_margin_ns
 MAX_SLACK_NS: Final = 200 * MILLISECOND
 # An attempt is overdue if its deadline precedes that of a resource's last booking by this many pair lifetimes.
 OVERDUE_LIFETIME_COUNT: Final = 2.5
+# A longer lifetime must not prolong that wait beyond this many typical generation times, or this time if it is longer.
+_MAX_OVERDUE_GENERATION_COUNT: Final = 50
+_OVERDUE_LIMIT_NS: Final = 100 * MILLISECOND
 # The births of a successful attempt span less than one pair lifetime, so at least half of a time slice is usable.
 TIME_SLICE_LIFETIME_COUNT: Final = 2
 # No sum of a few durations overflows.
@@ -55,7 +58,11 @@ def configure_links(tables: Tables, testbed: Testbed, settings: Settings) -> Non
     counters = tables.counters[0]
     counters.max_age_ns = max_age_ns = min(compute_max_age_ns(testbed), _MAX_DURATION_NS)
     counters.max_slack_ns = testbed.scale(MAX_SLACK_NS)
-    counters.overdue_ns = round(OVERDUE_LIFETIME_COUNT * max_age_ns)
+    generations_ns = sorted(tables.links["generation_ns"].tolist()) or [0]
+    limit_ns = _MAX_OVERDUE_GENERATION_COUNT * generations_ns[len(generations_ns) // 2]
+    counters.overdue_ns = min(
+        round(OVERDUE_LIFETIME_COUNT * max_age_ns), max(limit_ns, testbed.scale(_OVERDUE_LIMIT_NS))
+    )
     counters.time_slice_ns = TIME_SLICE_LIFETIME_COUNT * max_age_ns
     counters.commit_ns = compute_margin_ns(testbed, settings) if settings.is_pooling else -1
     protocol = records.WINDOW if settings.is_pooling else _PROTOCOLS[settings.claim_protocol]

@@ -91,6 +91,27 @@ def delete_obsolete_roots(tables: Tables, heap: int) -> int:
 
 
 @jit
+def delete_obsolete_nodes(tables: Tables, heap: int) -> tuple[int, int]:
+    """Return the heap of the nodes that are not obsolete, and their number."""
+    nodes, kept, kept_count = tables.nodes, 0, 0
+    # The nodes that remain to be visited are a list through `sibling`.
+    if heap:
+        nodes[heap].sibling = 0
+    while heap:
+        index, child = heap, nodes[heap].child
+        heap = nodes[index].sibling
+        while child:
+            following = nodes[child].sibling
+            nodes[child].sibling, heap, child = heap, child, following
+        nodes[index].child = 0
+        if is_obsolete(tables, index):
+            free_node(tables, index)
+        else:
+            kept, kept_count = merge_heaps(nodes, kept, index), kept_count + 1
+    return kept, kept_count
+
+
+@jit
 def push_task(tables: Tables, time_ns: int, kind: int, owner: int, argument: int) -> int:
     """Return the node of a task, which runs before the next event whatever `time_ns` is."""
     counters = tables.counters[0]

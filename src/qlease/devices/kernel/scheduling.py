@@ -123,6 +123,7 @@ def set_backbone_slots(tables: Tables, index: int, slot_count: int) -> bool:
         if not has_headroom(tables):
             return False
     processor.claim_limit, processor.shared_until_ns = max(own_count - 1, 1), tables.counters[0].now_ns
+    processor.is_draining = slot_count > 0
     share_unclaimed_slots(processor)
     task = tables.nodes[push_task(tables, 0, kinds.RELEASE_SLOTS, index, 0)]
     task.value = task.execution = 0

@@ -7,7 +7,7 @@ import numpy as np
 
 from qlease.devices.kernel import scheduling
 from qlease.devices.kernel.scheduler import Schedule, Scheduler
-from qlease.devices.kernel.slot_loans import BUCKET_COUNT
+from qlease.devices.kernel.slot_loans import BUCKET_COUNT, MAX_SLOT_USE
 from qlease.devices.kernel.tables import PERIOD_ROW, Records, Tables
 from qlease.model.settings import Settings
 from qlease.model.slots import build_backbone_testbed
@@ -90,14 +90,16 @@ class RegionScheduler(Scheduler):
         self._update_next_event()
 
     def are_slots_drained(self, processors: Sequence[int]) -> bool:
-        """Return whether the halves at `time_ns` leave the backbone its slots on each of `processors`."""
+        """Return whether each of `processors` has, since its loan, once left the backbone its slots."""
         tables = self._memory.tables
         credit_counts = np.append(0, tables.generators["credit_count"][tables.ports].cumsum())
         rows = tables.processors[processors]
         lent_counts = credit_counts[rows["first_port"] + rows["port_count"]] - credit_counts[rows["first_port"]]
         slot_counts = rows["backbone_slot_count"]
         excess_counts = np.where(rows["is_divided"], 0, slot_counts - lent_counts) - rows["free_count"]
-        return bool(((slot_counts > 0) & (excess_counts <= 0)).all())
+        is_drained = (slot_counts > 0) & ((excess_counts <= 0) | (rows["is_draining"] == 0))
+        tables.processors["is_draining"][processors] = ~is_drained
+        return bool(is_drained.all())
 
     def measure_link_use(self) -> tuple[Records, Records]:
         """Return by link the mean time that its heralds so far took to generate, and whether a pair is ordered."""
@@ -133,7 +135,7 @@ class BackboneScheduler(Scheduler):
         tables, limit = self._memory.tables, self.time_ns >> int(self._counters["bucket_shift"])
         first, self._next_bucket = max(self._next_bucket, limit - BUCKET_COUNT // 2), limit
         buckets, processors = np.arange(first, limit), tables.processors
-        used_counts = (processors["slot_count"] - processors["free_count"]).astype(np.int16)
+        used_counts = np.minimum(processors["slot_count"] - processors["free_count"], MAX_SLOT_USE).astype(np.int16)
         # With `mode="wrap"`, NumPy would take time in proportion to the indices, which grow with network time.
         peaks = tables.slot_use.take(buckets % BUCKET_COUNT, axis=1)
         is_recorded = buckets <= processors["last_bucket"][:, None]

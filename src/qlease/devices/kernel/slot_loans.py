@@ -3,6 +3,7 @@
 The backbone records the most slots that it uses in each *bucket* of network time. A region lends its links all slots as
 if it were alone, but an attempt counts only if one was really free. A half that may wait for long must fit the region's
 own half of the slots. Any other is gone within `short_hold_ns`, for which the backbone's use is known.
+From a loan until its halves first fit that share, a processor `is_draining`, and every half must fit it.
 
 Every slot that is freed during an attempt counts as taken, so a slow link beside a fast one would never get its own.
 Such a processor `is_divided`: the region releases the backbone's slots, and `free_count` is negative until it has.
@@ -15,6 +16,8 @@ from qlease.devices.kernel.tables import NEVER_NS, Record, Tables
 
 # The length of the ring of buckets in `Tables.slot_use`.
 BUCKET_COUNT: Final = 512
+# The highest value of `Tables.slot_use`, which stands for all of the backbone's slots.
+MAX_SLOT_USE: Final = (1 << 15) - 1
 
 
 @jit
@@ -26,10 +29,10 @@ def change_free_slots(tables: Tables, index: int, change: int) -> None:
             _count_used_slots(processor),
         )
         for earlier in range(max(processor.last_bucket, bucket - BUCKET_COUNT) + 1, bucket + 1):
-            tables.slot_use[index, earlier % BUCKET_COUNT] = used_count
+            tables.slot_use[index, earlier % BUCKET_COUNT] = min(used_count, MAX_SLOT_USE)
         peak_count = tables.slot_use[index, bucket % BUCKET_COUNT]
         tables.slot_use[index, bucket % BUCKET_COUNT], processor.last_bucket = (
-            max(peak_count, used_count - change),
+            max(peak_count, min(used_count - change, MAX_SLOT_USE)),
             bucket,
         )
     elif change > 0 and processor.claim_limit + 1 < processor.slot_count:
@@ -93,7 +96,7 @@ def _has_slot(tables: Tables, index: int, link: int, is_short: bool) -> bool:
         credit_count = tables.generators[tables.ports[port]].credit_count
         half_count -= credit_count
         earlier_count += credit_count > 0 and _get_urgency(tables, tables.ports[port]) < urgency
-    if not is_short and half_count >= processor.slot_count - processor.backbone_slot_count:
+    if (processor.is_draining or not is_short) and half_count >= processor.slot_count - processor.backbone_slot_count:
         return False
     generator = tables.generators[link]
     freed_count = generator.first_freed_count if tables.links[link].first_end == index else generator.second_freed_count
@@ -118,4 +121,4 @@ def _find_backbone_peak(tables: Tables, index: int) -> int:
         return int(tables.processors[index].backbone_slot_count)
     for bucket in range(first, last + 1):
         peak_count = max(peak_count, int(tables.slot_use[index, bucket % BUCKET_COUNT]))
-    return peak_count
+    return int(tables.processors[index].backbone_slot_count) if peak_count == MAX_SLOT_USE else peak_count

@@ -67,12 +67,13 @@ NODE: Final = _define_record("key child sibling kind owner version argument exec
 JOIN: Final = _define_record("key time_ns signal_ns", "missing_count value argument")
 # `commit_ns` is the declared time for which a coordinator holds a reservation of pool pairs, or -1 without pools.
 # `Tables.wheel` has `wheel_count` events, of which none is before `wheel_bucket`.
+# `distant_events` takes `distant_budget` more events before its obsolete ones are removed.
 COUNTERS: Final = _define_record(
     "now_ns horizon_ns pause_ns max_age_ns max_slack_ns overdue_ns time_slice_ns commit_ns protocol headroom "
     "is_tracing tasks free_node free_node_count free_attempt free_attempt_count free_step free_step_count "
     "join_count random_index fault_count claim_count herald_count step_count local_count slot_count message_count "
     "bucket_shift short_hold_ns max_period_ns first_known_bucket known_bucket_limit is_backbone period_count "
-    "distant_events wheel_bucket wheel_count"
+    "distant_events distant_budget wheel_bucket wheel_count"
 )
 
 # One operation of one part. `kind` is as in `PartGraph`. An edge leads `step` executions ahead, and `is_signal` if it
@@ -109,7 +110,7 @@ RUN: Final = _define_record(
 # `slot_loans` explains the fields from `is_divided` to `last_bucket`.
 PROCESSOR: Final = _define_record(
     "worker slot_count free_count claim_limit claimed_count active_count booked_deadline_ns measurement_ns delay_ns "
-    "is_divided backbone_slot_count shared_until_ns last_bucket first_port port_count waiters claimants "
+    "is_divided is_draining backbone_slot_count shared_until_ns last_bucket first_port port_count waiters claimants "
     "swap_claim_count",
     float64="swap_probability",
 )

@@ -120,12 +120,15 @@ class AttemptTable:
         self._record.ordinal_count += count
         return self._record.ordinal_count - count
 
-    def merge_rows(self, live_runs: Table, now_us: int, take_revoked: Callable[[Rows], Rows]) -> Discards:
+    def merge_rows(
+        self, live_runs: Table, now_us: int, take_revoked: Callable[[Rows], Rows], has_brief_aborts: bool = False
+    ) -> Discards:
         """Sort the queued rows into the table. Remove the pairs that cannot be consumed, in the order of their causes.
 
         `take_revoked` gets the heralds that are lost or have no live run, and returns those that it has not listed.
+        With `has_brief_aborts`, an aborted attempt's deadline omits the pair lifetime, because its pairs are final.
         """
-        rows = self._append_new_rows(now_us)
+        rows = self._append_new_rows(now_us, has_brief_aborts)
         slots, is_live = find_values(live_runs, rows["run"])
         attempt_ids = (slots << NUMBER_BITS + ATTEMPT_BITS | rows["key"]) << 1 | rows["is_joined"]
         is_open, lost, positions = is_live & (rows["kind"] != RowKind.LOST_HERALD), rows[:0], rows["position"]
@@ -270,7 +273,7 @@ class AttemptTable:
         later: Table = np.maximum(column[attempts.firsts], column[attempts.lasts])
         return later
 
-    def _append_new_rows(self, now_us: int) -> Rows:
+    def _append_new_rows(self, now_us: int, has_brief_aborts: bool) -> Rows:
         new_bytes = np.frombuffer(b"".join(self._record.new_rows), np.uint8).reshape(-1, ROW.size)
         self._record.new_rows.clear()
         old_count = len(self._rows)
@@ -280,6 +283,8 @@ class AttemptTable:
         row_bytes[old_count:, : ROW.size] = new_bytes
         is_herald = new_rows["kind"] == RowKind.HERALD
         timeouts_us = self.timeout_us - self._lifetime_us + self._get_lifetimes_us(new_rows["run"])
+        if has_brief_aborts:
+            timeouts_us = np.where(new_rows["kind"] == RowKind.ABORT, self.timeout_us - self._lifetime_us, timeouts_us)
         new_rows["deadline_us"] = np.where(is_herald, new_rows["time_us"], now_us) + timeouts_us
         new_rows["ordinal"] = np.arange(self.take_ordinals(len(new_rows)), self._record.ordinal_count)
         new_rows["is_joined"] = 0

@@ -29,6 +29,7 @@ from qlease.ledger.tables import (
 )
 from qlease.protocol.report_codec import PackedReport, read_herald
 from qlease.protocol.reports import NUMBER_BITS
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 
 # Takes the ascending IDs of newly committed operations, and returns them in another dependency order within each run.
 CommitOrder = Callable[[Table], Table]
@@ -98,7 +99,8 @@ class ReportJoiner:
         take_revoked = (
             self._backdate_revoked_heralds if is_backdating else partial(self.list_revoked_heralds, now_us=now_us)
         )
-        if len((discards := table.merge_rows(frontier.live_runs, now_us, take_revoked)).heralds):
+        has_brief_aborts = self._layouts.get_device_view().layout.protocol_version >= RELEASE_0_8_VERSION
+        if len((discards := table.merge_rows(frontier.live_runs, now_us, take_revoked, has_brief_aborts)).heralds):
             (self._list_format4_discards if is_backdating else self._list_discards)(discards, now_us)
         complete = table.list_complete_attempts()
         if not (len(complete.firsts) or self._record.local_groups):
