@@ -5,10 +5,11 @@ from random import Random
 from types import NoneType
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
+from qlease.client.records.record import Configuration
 from qlease.model.errors import ConflictError, InvalidInputError
-from qlease.model.testbed import ProcessorOverride, Testbed, TestbedSpec
+from qlease.model.testbed import LinkOverride, ProcessorOverride, Testbed, TestbedSpec
 from qlease.model.testbed_updates import keep_device_numbers
 from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import ChangeMap, GetTestbed, SetDrained
@@ -109,18 +110,58 @@ def test_purifying_program_leaves_a_processor_that_an_update_leaves_with_too_few
     assert processor not in (result := list_remote_results(cluster, job)[-1]).route and len(result.pairs) > 2
 
 
-def test_noisy_program_is_sampled_after_it_has_moved_to_an_added_processor():
-    first = TestbedSpec(processor_count=2, links=((0, 1),), readout_error=0.001, t1_ms=10_000)
+@pytest.mark.parametrize(("own_error", "added_error"), [(0.001, 0.5), (0.5, 0.0)])
+def test_program_that_moves_to_an_added_processor_keeps_the_noise_of_its_version(own_error, added_error):
+    first = TestbedSpec(processor_count=2, links=((0, 1),), readout_error=own_error, t1_ms=10_000)
+    first = replace(first, processor_overrides=(ProcessorOverride(1, readout_error=0.0),), initial_fidelity=1.0)
     cluster = create_cluster(first)
     program = generate_mirror_program(Random(0), (0, 1), 40, executions=40)
     job = cluster.submit(replace(program.submission, ideal=False, shots=400))
     wait_for_results(cluster, job, TIMEOUT_NS)
     cluster.call(cluster.groups[0], SetDrained(True, processor=0), NoneType)
-    overrides = (ProcessorOverride(2, readout_error=0.5),)
+    overrides = (*first.processor_overrides, ProcessorOverride(2, readout_error=added_error))
     update_testbed(cluster, replace(first, processor_count=3, links=((0, 1), (1, 2)), processor_overrides=overrides))
     assert cluster.run_until_done(TIMEOUT_NS)
     status = cluster.get_status(job)
-    assert status.state == "completed" and 2 in status.processors and status.counts[program.expected] < 320
+    assert status.state == "completed" and 2 in status.processors
+    assert (status.counts[program.expected] > 320) == (own_error < 0.5)
+
+
+@pytest.mark.parametrize("partition", [(0, 1), (0, 2)])
+def test_program_keeps_a_lifetime_that_the_later_version_is_too_short_for(partition):
+    first = replace(RING, coordinator_round_trip_ms=(25, 25))
+    cluster = create_cluster(first)
+    auditor, job = SimulatedAuditor(cluster), submit_mirror_program(cluster, partition, executions=40)
+    wait_for_results(cluster, job, TIMEOUT_NS)
+    update_testbed(cluster, replace(first, pair_lifetime_ms=20))
+    later_job = submit_mirror_program(cluster, partition)
+    assert not job.is_done and cluster.run_until_done(TIMEOUT_NS)
+    assert (job.status.state, job.status.rollback_count, job.status.resumed_testbed_version) == ("completed", 1, 2)
+    assert "the pair lifetime of 20 ms" in later_job.refusal.message
+    assert_no_violation(auditor.audit_after_recovery())
+
+
+def test_minimum_fidelity_uses_each_links_own_fidelity_after_a_link_is_removed():
+    first = replace(RING, link_overrides=(LinkOverride((2, 3), initial_fidelity=0.8),))
+    cluster = create_cluster(first)
+    update_testbed(cluster, replace(first, links=RING.links[1:]))
+    programs = (generate_mirror_program(Random(0), ends, 20, pinned=True) for ends in ((2, 3), (0, 3)))
+    poor, last = (cluster.submit(replace(item.submission, min_pair_fidelity=0.97)) for item in programs)
+    assert cluster.run_until_done(TIMEOUT_NS)
+    assert "min_pair_fidelity" in poor.refusal.message
+    assert {len(result.pairs) for result in list_remote_results(cluster, last)} == {1}
+
+
+def test_record_has_the_settings_of_its_submission():
+    cluster, jobs = create_cluster(RING), []
+    original = cluster.layout.settings
+    for protocol in ("wound-wait", "calendar"):
+        jobs.append(submit_mirror_program(cluster, (0, 1), 4))
+        assert cluster.run_until_done()
+        change_cluster(cluster, lambda _, protocol=protocol: {"settings": replace(original, claim_protocol=protocol)})
+    configuration = Configuration("", RING, asdict(cluster.layout.settings), asdict(original))
+    settings = [configuration.get_program_settings(cluster.get_status(job)) for job in jobs]
+    assert settings == [asdict(original), asdict(original) | {"claim_protocol": "wound-wait"}]
 
 
 def test_shard_that_is_added_after_an_update_runs_the_present_version():

@@ -147,6 +147,19 @@ def _compile_structure(circuit: Circuit, options: bytes, target: _Target) -> Com
 
 
 def _compile_circuit(circuit: Circuit, submission: Submission, target: _Target) -> CompiledProgram:
+    """Compile for the declared testbed, and then record what the cluster needs to run the program with that version."""
+    program, context, replace = _choose_program(circuit, submission, target), target.context, msgspec.structs.replace
+    fields: dict[str, object] = {}
+    if program.demand.pair_noise is not None and context.numbered_links is not None:
+        fields["pair_noise"] = extract_pair_noise(target.testbed, context.numbered_links)
+    if context.protocol_version >= RELEASE_0_8_VERSION:
+        fields["pair_lifetime_ms"] = target.testbed.spec.pair_lifetime_ms
+        program = replace(program, changed_settings=context.list_changed_settings())
+    source_demand = program.source_demand and replace(program.source_demand, **fields)
+    return replace(program, demand=replace(program.demand, **fields), source_demand=source_demand)
+
+
+def _choose_program(circuit: Circuit, submission: Submission, target: _Target) -> CompiledProgram:
     executions, testbed = submission.executions or 1, target.testbed
     check_limit(circuit.operation_count * executions, MAX_TOTAL_OPERATIONS, f"operations over {executions} executions")
     partition = choose_partition(circuit, submission, testbed)

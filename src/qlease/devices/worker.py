@@ -34,6 +34,7 @@ from qlease.protocol.ledger_api import GetWorkerStatus, WorkerStatus
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.pacing import compute_path_ns
 from qlease.protocol.reports import Grant, Lease, RunPlan
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.runtime.rpc.requests import decode_request
 
 TIMER_INTERVAL_NS = 25 * MILLISECOND
@@ -328,6 +329,9 @@ class Worker:
             logger.error("the plan of program %s names a processor that does not exist", plan.program_id)
             self._request_rollback(session, plan.run)
             return
+        if self._layout.protocol_version < RELEASE_0_8_VERSION:
+            # An executor of release 0.7.0 accepts no pair that is older than the devices' lifetime.
+            plan.lifetime_ns = min(plan.lifetime_ns or host.testbed.lifetime_ns, host.testbed.lifetime_ns)
         run = host.runs[plan.run] = Run(self._layout, plan, lease, session)
         if self._controller:
             self._controller.add_run(plan)

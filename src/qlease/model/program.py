@@ -1,7 +1,7 @@
 """A program as it is submitted, compiled, placed and reported."""
 
 import hashlib
-from typing import Annotated, Literal, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
@@ -133,7 +133,8 @@ class Demand(msgspec.Struct, frozen=True):
     Unless `barrier_ns` is 0, an execution is leased only once the previous one has committed. That takes about so long,
     and `local_path_ns` includes it.
     With `repetition_count`, the program has that many default executions, and is placed and routed like one of them.
-    The programs with one `sequential_batch_id` run one at a time. Both need `RELEASE_0_8_VERSION`.
+    The programs with one `sequential_batch_id` run one at a time. `pair_lifetime_ms` is that of the program's version
+    of the testbed, which an update does not change. These three need `RELEASE_0_8_VERSION`.
     """
 
     qubit_counts: tuple[int, ...]
@@ -161,6 +162,7 @@ class Demand(msgspec.Struct, frozen=True):
     pair_noise: PairNoise | None = None
     repetition_count: int | UnsetType = UNSET
     sequential_batch_id: str | UnsetType = UNSET
+    pair_lifetime_ms: float | UnsetType = UNSET
 
     @property
     def correction_wait_count(self) -> float:
@@ -206,6 +208,8 @@ class CompiledProgram(msgspec.Struct, frozen=True):
     twirled_qubits: tuple[int, ...] = ()
     # Whether the submission's `relaxation` is "twirled". The default is that of programs stored up to release 0.6.0.
     is_twirling_allowed: bool = True
+    # As in `ProgramStatus`.
+    changed_settings: dict[str, Any] | UnsetType = UNSET
 
     @property
     def has_relaxation(self) -> bool:
@@ -310,6 +314,9 @@ class ProgramStatus(RunOptions, frozen=True, kw_only=True, omit_defaults=False):
     exhausted_shot_count: int | None = None
     # The later version on whose devices it has continued.
     resumed_testbed_version: int | None = None
+    # The settings that differed from the configuration's `original_settings` at its submission. It is absent if the
+    # cluster had not activated protocol version 10 by then.
+    changed_settings: dict[str, Any] | UnsetType = UNSET
 
     @property
     def point_executions(self) -> int:

@@ -5,7 +5,7 @@ parameter in a Werner state. Storage multiplies them by one factor, and a swap m
 """
 
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import groupby
 from typing import Any, Final
 
@@ -40,9 +40,13 @@ class PairNoise(msgspec.Struct, frozen=True):
         return self.initial_fidelities[bisect_right(self.link_stops, link)]
 
 
-def extract_pair_noise(testbed: Testbed) -> PairNoise:
-    stops, fidelities = [0], []
-    for fidelity, links in groupby(link.initial_fidelity for link in testbed.links):
+def extract_pair_noise(testbed: Testbed, numbered_links: Iterable[tuple[int, int]] | None = None) -> PairNoise:
+    """`numbered_links` gives the links another order. Those that `testbed` lacks have its default fidelity."""
+    values, stops, fidelities = [link.initial_fidelity for link in testbed.links], [0], []
+    if numbered_links is not None:
+        declared = {frozenset(link.ends): link.initial_fidelity for link in testbed.links}
+        values = [declared.get(frozenset(ends), testbed.spec.initial_fidelity) for ends in numbered_links]
+    for fidelity, links in groupby(values):
         stops.append(stops[-1] + len(list(links)))
         fidelities.append(fidelity)
     return PairNoise(testbed.coherence_ns, tuple(stops[1:]), tuple(fidelities))

@@ -38,19 +38,24 @@ class Swapping(NamedTuple):
 
 
 def choose_swapping(
-    testbed: Testbed, settings: Settings, options: RunOptions, noise: PairNoise | None = None
+    testbed: Testbed,
+    settings: Settings,
+    options: RunOptions,
+    noise: PairNoise | None = None,
+    own_lifetime_ns: int | None = None,
 ) -> Swapping:
     """Pools are filled in parallel whatever the setting is. No attempt's heralds can span a pair lifetime.
 
-    `noise` is the program's `Demand.pair_noise`.
+    `noise` is the program's `Demand.pair_noise`, and `own_lifetime_ns` its `RunPlan.lifetime_ns`.
     """
+    lifetime_ns = own_lifetime_ns or testbed.lifetime_ns
     is_sequential = (options.swapping or settings.swapping) == "sequential" and not settings.is_pooling
-    cutoff_ns = testbed.lifetime_ns if options.cutoff_ms is None else testbed.scale(options.cutoff_ms * MILLISECOND)
+    cutoff_ns = lifetime_ns if options.cutoff_ms is None else testbed.scale(options.cutoff_ms * MILLISECOND)
     first_count = options.purification_rounds or 0
     round_counts = range(first_count, (first_count or options.may_purify * MAX_ROUND_COUNT) + 1)
     min_fidelity = max((options.min_pair_fidelity or 0.0) - FIDELITY_TOLERANCE, 0.0)
     quality = None if noise is None else PairQuality(min_fidelity, round_counts, noise)
-    return Swapping(is_sequential, min(cutoff_ns, testbed.lifetime_ns), quality)
+    return Swapping(is_sequential, min(cutoff_ns, lifetime_ns), quality)
 
 
 def check_swapping_options(settings: Settings, options: RunOptions) -> None:

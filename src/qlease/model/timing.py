@@ -31,18 +31,18 @@ class RouteTiming(NamedTuple):
         return min(self.hop_windows_ns)
 
 
-def compute_usable_lifetime_ns(testbed: Testbed, limit_ns: int | None = None) -> int:
+def compute_usable_lifetime_ns(testbed: Testbed, own_lifetime_ns: int | None = None) -> int:
     """Return the lifetime in whole microseconds, because reports round ages up to those and the ledger checks them.
 
-    `limit_ns` is a `RunPlan.lifetime_ns`.
+    `own_lifetime_ns` is a `RunPlan.lifetime_ns`, which replaces that of `testbed`.
     """
-    lifetime_ns = testbed.lifetime_ns if limit_ns is None else min(testbed.lifetime_ns, limit_ns)
+    lifetime_ns = testbed.lifetime_ns if own_lifetime_ns is None else own_lifetime_ns
     return lifetime_ns - lifetime_ns % MICROSECOND
 
 
-def compute_max_age_ns(testbed: Testbed, limit_ns: int | None = None) -> int:
+def compute_max_age_ns(testbed: Testbed, own_lifetime_ns: int | None = None) -> int:
     """Return the age, on one clock, at which a pair may have expired on another."""
-    return compute_usable_lifetime_ns(testbed, limit_ns) * CLOCK_DRIFT_DIVISOR // (CLOCK_DRIFT_DIVISOR + 1)
+    return compute_usable_lifetime_ns(testbed, own_lifetime_ns) * CLOCK_DRIFT_DIVISOR // (CLOCK_DRIFT_DIVISOR + 1)
 
 
 def compute_route_timing(testbed: Testbed, route: Sequence[int]) -> RouteTiming:

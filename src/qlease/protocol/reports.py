@@ -264,7 +264,7 @@ class RunPlan(msgspec.Struct, array_like=True):
     has_relaxation: bool = False
     options: RunOptions = RunOptions()
     pair_noise: PairNoise | None = None
-    # The pair lifetime of the program's version of the testbed, which an update may have exceeded.
+    # The pair lifetime of the program's version of the testbed, which an update may have changed.
     lifetime_ns: int | None = None
     has_deadline: bool = False
 

@@ -56,6 +56,13 @@ class Configuration(msgspec.Struct, frozen=True):
     version: str
     testbed: TestbedSpec
     settings: dict[str, Any]
+    original_settings: dict[str, Any] | None = None
+
+    def get_program_settings(self, status: ProgramStatus) -> dict[str, Any]:
+        """Return the settings at the submission of a program, or the present ones if it has not recorded those."""
+        if self.original_settings is None or status.changed_settings is msgspec.UNSET:
+            return self.settings
+        return self.original_settings | status.changed_settings
 
 
 class Provenance(msgspec.Struct, frozen=True):
@@ -190,9 +197,8 @@ class ProgramRecord(_SavedRecord):
     ) -> "ProgramRecord":
         """Return a copy that also has what `rerun_record` needs."""
         partition = _find_partition(self.result_table)
-        provenance = Provenance(
-            configuration.version, engine, configuration.settings, submission, partition, batch_submission
-        )
+        settings = configuration.get_program_settings(self.status)
+        provenance = Provenance(configuration.version, engine, settings, submission, partition, batch_submission)
         return dataclasses.replace(self, provenance=provenance)
 
 

@@ -26,7 +26,7 @@ _OVERDUE_LIMIT_NS: Final = 100 * MILLISECOND
 # The births of a successful attempt span less than one pair lifetime, so at least half of a time slice is usable.
 TIME_SLICE_LIFETIME_COUNT: Final = 2
 # No sum of a few durations overflows.
-_MAX_DURATION_NS: Final = NEVER_NS >> 4
+MAX_DURATION_NS: Final = NEVER_NS >> 4
 _PROTOCOLS: Final = {
     "window": records.WINDOW,
     "calendar": records.CALENDAR,
@@ -56,7 +56,7 @@ def configure_links(tables: Tables, testbed: Testbed, settings: Settings) -> Non
     tables.wheel = np.zeros(WHEEL_LENGTH, np.int64)
     tables.ports = np.array([link for neighbors in testbed.neighbors for link in neighbors.values()], np.int64)
     counters = tables.counters[0]
-    counters.max_age_ns = max_age_ns = min(compute_max_age_ns(testbed), _MAX_DURATION_NS)
+    counters.max_age_ns = max_age_ns = min(compute_max_age_ns(testbed), MAX_DURATION_NS)
     counters.max_slack_ns = testbed.scale(MAX_SLACK_NS)
     generations_ns = sorted(tables.links["generation_ns"].tolist()) or [0]
     limit_ns = _MAX_OVERDUE_GENERATION_COUNT * generations_ns[len(generations_ns) // 2]
@@ -74,8 +74,8 @@ def _build_links(testbed: Testbed, settings: Settings) -> Records:
     table["first_end"], table["second_end"] = ([spec.ends[side] for spec in specs] for side in (0, 1))
     table["delay_ns"] = [spec.delay_ns for spec in specs]
     generations_ns = np.array([spec.mean_generation_ns for spec in specs])
-    table["generation_ns"] = np.minimum(generations_ns, _MAX_DURATION_NS >> 4)
-    table["spacing_ns"] = np.minimum(settings.calendar_slack * generations_ns, _MAX_DURATION_NS >> 4)
+    table["generation_ns"] = np.minimum(generations_ns, MAX_DURATION_NS >> 4)
+    table["spacing_ns"] = np.minimum(settings.calendar_slack * generations_ns, MAX_DURATION_NS >> 4)
     for name, compute_limit in (
         ("credit_limit", compute_credit_limit),
         ("backlog_limit", compute_backlog_limit),

@@ -29,7 +29,10 @@ _NO_FRAME: Final = np.zeros(0, records.FRAME_NODE), np.zeros(0, records.EDGE)
 
 
 class RunTables(NamedTuple):
-    """All that the controller's kernel needs of a run. `inputs` are as `add_initial_inputs` takes them."""
+    """All that the controller's kernel needs of a run. `inputs` are as `add_initial_inputs` takes them.
+
+    The default `max_age_ns` is that of the devices.
+    """
 
     operation_count: int
     executions: int
@@ -43,7 +46,7 @@ class RunTables(NamedTuple):
     inputs: Records
     frame_nodes: Records = _NO_FRAME[0]
     frame_edges: Records = _NO_FRAME[1]
-    max_age_ns: int = records.NEVER_NS
+    max_age_ns: int | None = None
 
 
 def load_plan(testbed: Testbed, settings: Settings, plan: RunPlan) -> RunTables:
@@ -52,7 +55,8 @@ def load_plan(testbed: Testbed, settings: Settings, plan: RunPlan) -> RunTables:
 
 def load_plan_in_steps(testbed: Testbed, settings: Settings, plan: RunPlan) -> Steps[RunTables]:
     """`plan` has every part, and the frame. Raise `PlanError` if they do not fit its placement."""
-    graph, swapping = RunGraph(testbed, plan), choose_swapping(testbed, settings, plan.options, plan.pair_noise)
+    graph = RunGraph(testbed, plan)
+    swapping = choose_swapping(testbed, settings, plan.options, plan.pair_noise, plan.lifetime_ns)
     yield from graph.build_tables()
     routes, stops = yield from _build_routes(testbed, chain.from_iterable(plan.placement.routes), swapping)
     routes["round_count"] = list(chain.from_iterable(plan.placement.purification_rounds)) or 0

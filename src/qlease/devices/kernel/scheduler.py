@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from qlease.devices.kernel import scheduling
-from qlease.devices.kernel.hardware import configure_links
+from qlease.devices.kernel.hardware import MAX_DURATION_NS, configure_links
 from qlease.devices.kernel.loading import RunTables, convert_swapping
 from qlease.devices.kernel.memory import RECORDS_PER_STEP, KernelMemory
 from qlease.devices.kernel.tables import NEVER_NS, Records
@@ -81,7 +81,9 @@ class Scheduler:
             execution_path_ns=tables.execution_path_ns,
             defers_corrections=tables.defers_corrections,
             **convert_swapping(tables.swapping),
-            max_age_ns=min(tables.max_age_ns, int(self._counters["max_age_ns"])),
+            max_age_ns=int(self._counters["max_age_ns"])
+            if tables.max_age_ns is None
+            else min(tables.max_age_ns, MAX_DURATION_NS),
             row_count=len(tables.rows),
             route_count=len(tables.routes),
             frame_node_count=len(tables.frame_nodes),

@@ -18,7 +18,7 @@ from qlease.devices.region import reporting, tracing
 from qlease.devices.region.grouping import group_rows, select_rows, sort_rows
 from qlease.model.steps import Steps
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
-from qlease.model.timing import compute_max_age_ns, compute_usable_lifetime_ns
+from qlease.model.timing import compute_usable_lifetime_ns
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
 from qlease.protocol.pacing import LOADED_LOOKAHEAD_NS
 from qlease.protocol.reports import RunPlan
@@ -38,9 +38,8 @@ class StepProcessor:
         self._events = host.events
         self._worker = worker
         self._executor = Executor(host.testbed, host.layout.processor_workers, host.random.getrandbits(64))
-        self._lifetime_ns = min(compute_usable_lifetime_ns(host.testbed), tables.NEVER_NS >> 2)
-        self._max_age_ns = min(compute_max_age_ns(host.testbed), self._lifetime_ns)
-        # By run with a shorter lifetime than the devices' version of the testbed, the difference.
+        self._lifetime_ns = self._compute_lifetime_ns(None)
+        # By run whose lifetime is not that of the devices' version of the testbed, by how much it is shorter.
         self._shortfalls_ns: dict[int, int] = {}
         self._steps, self._locals, self._messages = bytearray(), bytearray(), bytearray()
         self._due_ns = tables.NEVER_NS
@@ -49,7 +48,7 @@ class StepProcessor:
 
     def start_run(self, run: Run, plan: RunPlan, on_ready: Callable[[], None]) -> None:
         """Call `on_ready` once this executor can take the steps and the bits of `run`."""
-        if (shortfall_ns := self._lifetime_ns - compute_usable_lifetime_ns(self._host.testbed, plan.lifetime_ns)) > 0:
+        if shortfall_ns := self._lifetime_ns - self._compute_lifetime_ns(plan.lifetime_ns):
             self._shortfalls_ns[run.number] = shortfall_ns
         self._executor.start_run(plan, run.tracking_worker)
 
@@ -103,7 +102,7 @@ class StepProcessor:
         """Fault the runs of the steps whose messages are lost."""
         self.advance()
         steps, testbed = self._executor.list_open_steps(), self._host.testbed
-        limit_ns = self._events.real_ns - self._lifetime_ns - testbed.scale_host_duration(FRAME_TIMEOUT_NS)
+        limit_ns = self._events.real_ns - self._get_lifetimes_ns(steps) - testbed.scale_host_duration(FRAME_TIMEOUT_NS)
         self._fault_late_runs(steps, self._mark_expired(steps) | (steps["finished_ns"] < limit_ns))
 
     def _process_inputs(self, steps: Records, messages: Records) -> None:
@@ -132,7 +131,7 @@ class StepProcessor:
         events.read_clock()
         is_end, delays_ns = steps["kind"] == tables.END_STEP, np.maximum(events.real_ns - steps["due_ns"], 0)
         steps["due_ns"] += delays_ns
-        clock_ages_ns = self._compute_use_ns(steps["due_ns"], steps["birth_ns"]) - events.offset_ns - steps["birth_ns"]
+        clock_ages_ns = self._compute_use_ns(steps["due_ns"], steps) - events.offset_ns - steps["birth_ns"]
         ages_ns = np.maximum(clock_ages_ns, steps["due_ns"] - steps["oldest_ns"])
         steps["age_ns"] = ages_ns + ages_ns // CLOCK_DRIFT_DIVISOR
         is_late = (steps["roles"] & tables.IS_LATE > 0) | (steps["roles"] & tables.AWAITS_CORRECTION > 0) & (
@@ -162,17 +161,24 @@ class StepProcessor:
         else:
             host.timeline.schedule(due_ns, report_started_rows, rows.copy())
 
-    def _compute_use_ns(self, declared_ns: Records, births_ns: Records) -> Records:
+    def _compute_use_ns(self, declared_ns: Records, steps: Records) -> Records:
         """A use that is computed in time takes place at its declared time, or at the bound on the expiry before it."""
-        expiries_ns = births_ns + self._max_age_ns + self._events.offset_ns
+        expiries_ns = steps["birth_ns"] + self._get_max_ages_ns(steps) + self._events.offset_ns
         uses_ns: Records = np.maximum(np.minimum(declared_ns, expiries_ns), self._events.real_ns)
         return uses_ns
 
     def _mark_expired(self, steps: Records) -> Records:
-        lifetimes_ns = self._get_lifetimes_ns(steps)
-        max_ages_ns = lifetimes_ns + -lifetimes_ns // (CLOCK_DRIFT_DIVISOR + 1)
+        max_ages_ns = self._get_max_ages_ns(steps)
         is_expired: Records = (steps["hop_count"] > 0) & (self._host.timeline.now_ns - steps["birth_ns"] > max_ages_ns)
         return is_expired
+
+    def _compute_lifetime_ns(self, own_lifetime_ns: int | None) -> int:
+        return min(compute_usable_lifetime_ns(self._host.testbed, own_lifetime_ns), tables.NEVER_NS >> 2)
+
+    def _get_max_ages_ns(self, steps: Records) -> Records | int:
+        """Like `compute_max_age_ns`, without a product that could overflow."""
+        lifetimes_ns = self._get_lifetimes_ns(steps)
+        return lifetimes_ns + -lifetimes_ns // (CLOCK_DRIFT_DIVISOR + 1)
 
     def _get_lifetimes_ns(self, steps: Records) -> Records | int:
         return self._lifetime_ns - sum(ns * (steps["run"] == run) for run, ns in self._shortfalls_ns.items())

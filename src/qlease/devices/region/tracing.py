@@ -9,7 +9,7 @@ from qlease.devices.kernel.tables import Records
 from qlease.devices.trace import CorrectionTrace, HeraldTrace, MeasurementTrace, PredictionTrace, SlotTrace
 from qlease.protocol.report_codec import RowKind
 
-# Returns when uses take place, from their declared times and the bounds on their pairs' births.
+# Returns when uses take place, from their declared times and their steps.
 UseTimer = Callable[[Records, Records], Records]
 
 
@@ -42,7 +42,7 @@ def trace_measurements(host: DeviceHost, steps: Records, compute_use_ns: UseTime
     specs = [host.testbed.processors[index] for index in steps["processor"].tolist()]
     starts_ns = steps["finished_ns"] - [spec.gate_duration_ns + spec.measurement_duration_ns for spec in specs]
     fields = ["run", "key", "processor", "position", "hop_count", "previous_sequence", "next_sequence", "bits"]
-    times_ns = (starts_ns.tolist(), compute_use_ns(starts_ns, steps["birth_ns"]).tolist())
+    times_ns = (starts_ns.tolist(), compute_use_ns(starts_ns, steps).tolist())
     for row, start_ns, used_ns in zip(steps[fields].tolist(), *times_ns, strict=True):
         number, key, processor, position, hop_count, previous_sequence, next_sequence, bits = row
         run = host.runs[number]
@@ -54,7 +54,7 @@ def trace_measurements(host: DeviceHost, steps: Records, compute_use_ns: UseTime
 
 def trace_corrections(host: DeviceHost, ends: Records, compute_use_ns: UseTimer) -> None:
     fields = ["run", "key", "processor", "position", "previous_sequence", "next_sequence", "bits", "age_ns", "due_ns"]
-    uses_ns = compute_use_ns(ends["due_ns"], ends["birth_ns"]).tolist()
+    uses_ns = compute_use_ns(ends["due_ns"], ends).tolist()
     for row, used_ns in zip(ends[fields].tolist(), uses_ns, strict=True):
         number, key, processor, position, previous_sequence, next_sequence, bits, age_ns, due_ns = row
         run, half = host.runs[number], (position - 1, previous_sequence) if position else (0, next_sequence)

@@ -65,10 +65,11 @@ async def get_cluster(call: Call) -> web.Response:
 
 
 async def get_configuration(call: Call) -> web.Response:
-    """Return the release's `version`, the `testbed` and the `settings`."""
+    """Return the release's `version`, the `testbed`, the `settings`, and the cluster's `original_settings`."""
     testbed = await _fetch_testbed(call, decode_query(call.request.query, ConfigurationQuery).testbed_version)
-    settings = call.gateway.backend.layout.settings
-    return build_json_response({"version": _read_version(), "testbed": testbed, "settings": settings})
+    layout = call.gateway.backend.layout
+    settings = {"settings": layout.settings, "original_settings": (layout.origin or layout).settings}
+    return build_json_response({"version": _read_version(), "testbed": testbed, **settings})
 
 
 async def _fetch_testbed(call: Call, version: int | None) -> TestbedSpec:

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 import msgspec
+from msgspec.structs import replace
 
 from qlease.ledger.archive.reader import ArchivedProgram, ArchiveReader
 from qlease.ledger.leader.sampling_claims import compute_sampling_time_s
@@ -26,7 +27,7 @@ from qlease.ledger.stored.programs import (
 from qlease.model.errors import ConflictError, NotFoundError
 from qlease.model.portable_math import compute_exp, compute_log
 from qlease.model.program import Counts, ProgramStatus
-from qlease.model.testbed import ProcessorSpec, build_program_testbed
+from qlease.model.testbed import ProcessorSpec, Testbed, apply_noise
 from qlease.protocol.blobs import PackedBlob, take_batch
 from qlease.protocol.ledger_api import MemoryStatus, ProgramDemand, ProgramProgress, SamplingClaim
 from qlease.protocol.program_codec import SOURCE_SECTION
@@ -249,11 +250,14 @@ class LedgerQueries:
         )
 
     def _list_added_processors(self, program: Program) -> tuple[ProcessorSpec, ...]:
+        """Return the processors that the program's version of the testbed lacks, with that version's default noise."""
         if program.record.resumed_testbed_version is None:
             return ()
         pinned = self._state.layouts.history.get_testbed(program.record.testbed_version, self._state.layout)
-        testbed = build_program_testbed(self._state.testbed, program.compiled.demand.options.noise)
-        return tuple(testbed.processors[(pinned.declared or pinned.testbed).processor_count :])
+        spec = apply_noise(pinned.declared or pinned.testbed, program.compiled.demand.options.noise)
+        plain = Testbed(replace(spec, processor_count=1, links=(), processor_overrides=(), link_overrides=()))
+        added = self._state.testbed.processors[spec.processor_count :]
+        return tuple(processor._replace(noise=plain.processors[0].noise) for processor in added)
 
     def load_circuit(self, program_id: str) -> StoredCircuit:
         """Return a program's circuit. Like `load_status`, this takes too long for a running replica."""

@@ -265,6 +265,7 @@ class Program:
             outputs=outputs or None,
             testbed_version=record.testbed_version,
             resumed_testbed_version=record.resumed_testbed_version,
+            changed_settings=program.changed_settings,
             points=None if points is None else PointRange(points.first, points.count, points.total or points.count),
             **msgspec.structs.asdict(program.demand.options),
         )

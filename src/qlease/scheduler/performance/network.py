@@ -6,10 +6,12 @@ from collections.abc import Callable, Sequence, Set
 from typing import TypeVar, cast
 
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import NDArray
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
+from qlease.model.program import Demand
 from qlease.model.time_units import MICROSECOND, SECOND
 from qlease.scheduler.performance.link_rate import compute_reuse_ns
 from qlease.scheduler.performance.noise import PlacementNoise
@@ -108,6 +110,15 @@ class Network:
             view = self._regions[region] = copy.copy(self)
             view._restrict_devices(self.processor_regions == region)
         return self._regions[region]
+
+    def select_version(self, demand: Demand) -> "Network":
+        """Return the network with the pair lifetime of `demand`. This one must not be the view of a region."""
+        if (lifetime_ms := demand.pair_lifetime_ms) is UNSET or lifetime_ms == self.testbed.spec.pair_lifetime_ms:
+            return self
+        if (key := (Network, lifetime_ms)) not in self._derived:
+            model = self.model.select_lifetime(lifetime_ms)
+            self._derived[key] = Network(model, self.excluded_processors, self.excluded_links)
+        return cast(Network, self._derived[key])
 
     def get_derived(self, compute: Callable[["Network"], T]) -> T:
         """Return `compute(self)`, which is cached for as long as this view exists."""

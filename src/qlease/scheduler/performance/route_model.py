@@ -5,6 +5,8 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from qlease.model.program import Demand, RunOptions
 from qlease.model.purification import count_required_slots
 from qlease.model.settings import Settings
@@ -109,11 +111,22 @@ class RouteModel:
         self._get_booking_limit = functools.cache(functools.partial(compute_booking_limit, testbed))
         self._get_link_factor = functools.cache(functools.partial(compute_link_factor, testbed, settings))
         self._get_profile = functools.lru_cache(_CACHED_ROUTE_COUNT)(self._choose_profile)
+        self._lifetime_models: dict[float, RouteModel] = {}
 
     @functools.cached_property
     def guaranteed(self) -> "RouteModel":
         """The model for deadlines. With regions, any run may be left with half of each processor's slots."""
         return self if self.region_count == 1 else RouteModel(build_backbone_testbed(self.testbed), self.settings)
+
+    def select_lifetime(self, pair_lifetime_ms: float) -> "RouteModel":
+        """Return the model of the same devices for programs of a testbed version with `pair_lifetime_ms`."""
+        if pair_lifetime_ms not in self._lifetime_models:
+            testbed = Testbed(replace(self.testbed.spec, pair_lifetime_ms=pair_lifetime_ms))
+            self._lifetime_models[pair_lifetime_ms] = model = RouteModel(
+                testbed, self.settings, self.failover_ns, self.has_real_hosts, self.processor_regions, self.own_region
+            )
+            model.round_trips = self.round_trips
+        return self._lifetime_models[pair_lifetime_ms]
 
     def choose_swapping(self, demand: Demand) -> Swapping:
         """A wide program queues behind itself, and a deadline must hold when others arrive."""

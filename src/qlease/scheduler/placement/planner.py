@@ -72,7 +72,8 @@ def is_costly_to_plan(demand: Demand) -> bool:
 def get_placement_key(network: Network, demand: Demand) -> Hashable:
     """Demands with equal keys have the same feasible placements."""
     edges = tuple(edge[:2] for edge in demand.edges)
-    return demand.qubit_counts, demand.pinned_processors, edges, demand.options, network.model.choose_swapping(demand)
+    swapping = network.model.choose_swapping(demand)
+    return demand.qubit_counts, demand.pinned_processors, edges, demand.options, demand.pair_lifetime_ms, swapping
 
 
 def plan_program(
@@ -85,6 +86,7 @@ def plan_program(
 ) -> Steps[Plan]:
     """Place and route `demand`, or raise `ProgramRefusedError` with the numbers."""
     check_swapping_options(network.model.settings, demand.options)
+    network = network.select_version(demand)
     *preferred, last = choose_networks(network, demand, load, free_data_qubits, affinity_hop_counts)
     for view in preferred:
         with contextlib.suppress(ProgramRefusedError):
@@ -120,7 +122,7 @@ def plan_on_idle_network(policy: PlacementPolicy, network: Network, demand: Dema
 
 def measure_placement(network: Network, demand: Demand, placement: Placement) -> Steps[Plan]:
     """Return the plan of a placement that was made earlier."""
-    builder = FootprintBuilder(network, demand, placement.processors)
+    builder = FootprintBuilder(network.select_version(demand), demand, placement.processors)
     for index, ((_, _, operation_count), routes) in enumerate(zip(demand.edges, placement.routes, strict=True), 1):
         builder.add_edge(routes, operation_count)
         if index % 16 == 0 or demand.pair_noise:
@@ -130,6 +132,7 @@ def measure_placement(network: Network, demand: Demand, placement: Placement) ->
 
 def has_usable_routes(network: Network, demand: Demand, placement: Placement) -> bool:
     """Return whether the routes and rounds of `placement` suit `network`, which may have a later testbed."""
+    network = network.select_version(demand)
     swapping = network.model.choose_swapping(demand)
     return placement.purification_rounds == _choose_rounds(network, demand, placement.routes) and all(
         all(network.can_swap[index] for index in route[1:-1]) and network.model.get_profile(route, swapping).is_usable
