@@ -2,6 +2,7 @@
 
 import json
 import re
+from itertools import pairwise
 from unittest import mock
 
 import msgspec
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from qlease.analysis.rerun import list_differences, rerun_record
 from qlease.analysis.virtual import VirtualCluster, start_simulation
 from qlease.client.records.record import load_record
+from qlease.compiler import limits
 from qlease.compiler.context import CompileContext
 from qlease.compiler.executions import count_executions
 from qlease.compiler.pipeline import compile_batch, compile_submission
@@ -261,6 +263,55 @@ def test_one_repetition_of_a_batch_has_the_demand_of_one_execution(spec):
     assert extracted.correction_depth == pytest.approx(single.correction_depth)
     ignored = dict.fromkeys(("sampling_cost_s", "output_bytes", "overlap", "correction_depth"))
     assert replace(extracted, **ignored) == replace(single, **ignored)
+
+
+def submit_divided_batch(cluster, point_count, **options):
+    """Each program holds one point of this batch, and all use the link of `PAIR`."""
+    with mock.patch.object(limits, "MAX_EXECUTIONS", 1):
+        source = f"{HEADER} input float theta; rz(theta) q[0]; h q[0]; {'cx q[0], q[1];' * 9} h q; c = measure q;"
+        return cluster.submit_batch(source, {"theta": [0.0] * point_count}, shots=1, partition=(0, 1), **options)
+
+
+def assert_programs_ran_in_turn(programs):
+    programs = sorted(programs, key=lambda program: program.started_at)
+    assert {program.state for program in programs} == {"completed"}
+    assert all(later.started_at >= earlier.operations_finished_at for earlier, later in pairwise(programs))
+
+
+@pytest.mark.parametrize("options", [{}, {"deadline_s": 15}])
+def test_programs_of_a_batch_beyond_the_limits_of_one_run_in_turn(options):
+    programs = submit_divided_batch(VirtualCluster(PAIR, seed=1), 24, **options).result().programs
+    assert len(programs) == 24
+    assert_programs_ran_in_turn(programs)
+    assert max(program.finished_at - program.submitted_at for program in programs) < 15
+
+
+def test_deadline_of_a_batch_covers_its_programs_in_turn():
+    cluster = VirtualCluster(replace(BUILT_IN_TESTBEDS["small"], t2_ms=50), seed=1)
+    with pytest.raises(ProgramRefusedError, match="cannot be met") as refusal:
+        submit_divided_batch(cluster, 100, deadline_s=5)
+    deadline_s = 1.01 * float(re.search(r"batch need ([\d.]+) s", refusal.value.message)[1])
+    programs = submit_divided_batch(cluster, 100, deadline_s=deadline_s).result().programs
+    assert_programs_ran_in_turn(programs)
+    assert max(program.finished_at - program.submitted_at for program in programs) < deadline_s
+
+
+def test_sources_run_in_turn_only_if_one_depends_on_its_waits():
+    cluster, options = VirtualCluster(LINE, seed=1), {"pinned": True, "shots": 1}
+    assert_programs_ran_in_turn(cluster.submit_batch([GHZ] * 6, partition=(0, 3) * 4, **options).result().programs)
+    programs = cluster.submit_batch([GHZ] * 6, partition=(0, 1) * 4, **options).result().programs
+    assert max(program.started_at for program in programs) < min(item.operations_finished_at for item in programs)
+
+
+def test_batch_stays_in_turn_through_a_change_of_the_catalog_leader():
+    cluster = start_simulation(PAIR, None, 1, has_deadlines=True)
+    submission = Submission(sources=(BELL,) * 8, shots=32)
+    for program in compile_batch(submission, cluster.testbed, batch_id="1"):
+        cluster.submit(program)
+    cluster.simulator.run_for(SECOND // 2)
+    cluster.crash_node(cluster.find_leader(cluster.groups[0]))
+    assert cluster.run_until_done()
+    assert_programs_ran_in_turn([job.status for job in cluster.jobs])
 
 
 def test_demand_has_no_new_field_under_the_version_of_release_0_7():

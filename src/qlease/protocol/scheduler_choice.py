@@ -23,8 +23,9 @@ def find_home_region(layout: Layout, program_id: str, demand: Demand) -> int:
     """Return the first region of the pinned processors, or else one that shares the program's shard with few others.
 
     The shards and the processors, ordered by region, each divide one interval. So every region gets programs in
-    proportion to its processors.
+    proportion to its processors. One scheduler orders all programs of a sequential batch.
     """
+    program_id = demand.sequential_batch_id or program_id
     position = (layout.get_shard(program_id) + int(program_id[:4], 16) / 0x10000) / layout.shard_count
     return _choose_region(layout, position, demand)
 

@@ -84,11 +84,13 @@ class BatchPlanner:
                 load.add_footprint(program.plan.footprint, program.remaining_fraction)
             for reservation in self.list_waiting_reservations():
                 load.add_footprint(reservation.footprint, 1.0)
+        if demands[0].sequential_batch_id:
+            max_count = min(max_count, int(not held_plans))
         free, sequences = np.minimum(free, allowed_qubits), list[SequencePlans]()
         competing_load = Load(network) if is_idle else self._table.running_load
         own_load, edge_count = Load(network), sum(max(len(demand.edges), 1) for demand in demands)
         for program in programs[: min(max_count, max(_MAX_PLANNED_EDGE_COUNT // edge_count, 1))]:
-            if not (plans := (yield from self.plan_demands(network, program.id, demands, load, free))):
+            if not (plans := (yield from self.plan_demands(network, program.affinity_id, demands, load, free))):
                 break
             # A plan that the batch's own load keeps from starting would only reserve a part of the running limit.
             footprint = max((plan.footprint for plan in plans.values()), key=lambda item: item.link_work_s)
@@ -166,7 +168,7 @@ class BatchPlanner:
         for holder, plan in holders.items():
             free = self._subtract_unreserved_plans(self._guard.compute_unreserved_qubits(holder), held_plans)
             load = self._table.running_load
-            held_plans[holder] = yield from self.plan_demands(network, holder.id, demands, load, free, plan)
+            held_plans[holder] = yield from self.plan_demands(network, holder.affinity_id, demands, load, free, plan)
         sequences = yield from self.plan_sequences(network, others, allowed_qubits, held_plans)
         holders, others = self._split_batch(program)
         held_plans = {holder: held_plans.get(holder, {}) | {holder.demand: plan} for holder, plan in holders.items()}

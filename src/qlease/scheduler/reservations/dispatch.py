@@ -41,6 +41,7 @@ _INTERACTIVE_SHARE = 0.02
 _REPLAN_INTERVAL_S = 1.0
 # While no further program can start, the waiting ones are examined only this often, or after a short one has arrived.
 _REVIEW_INTERVAL_S = 0.2
+_BATCH_BLOCKER = Blocker("queue", "another program of the batch is running, and would change this one's noise")
 
 
 class Dispatcher:
@@ -212,6 +213,9 @@ class Dispatcher:
         for program in self._sort_waiting():
             if not program.is_waiting:
                 continue
+            if self._is_batch_running(program):
+                program.blocker, program.waiting_since_s = _BATCH_BLOCKER, now_s
+                continue
             is_urgent = self.deadlines.is_urgent(program)
             if not (is_review or is_urgent) and self.capacity.check_running_count():
                 break
@@ -305,6 +309,8 @@ class Dispatcher:
         self, program: ScheduledProgram, plan: Plan, candidates: list[ScheduledProgram], now_s: float
     ) -> bool:
         """Suspend as few of `candidates` as `plan` needs, and bind it. An urgent deadline overrides reservations."""
+        if self._is_batch_running(program):
+            return False
         is_urgent, blocker = self.deadlines.is_urgent(program), program.blocker
         free = self._get_free_qubits(program, ignores_reservations=is_urgent)
         if is_urgent:
@@ -366,6 +372,10 @@ class Dispatcher:
             spans_regions=footprint.spans_regions,
         )
 
+    def _is_batch_running(self, program: ScheduledProgram) -> bool:
+        """Return whether a waiting program must follow another of its batch. Only its home region decides that."""
+        return not program.is_foreign and program.demand.sequential_batch_id in self.table.running_batch_counts
+
     def _is_light(self, program: ScheduledProgram) -> bool:
         return self.shares.is_light(self.shares.compute_start_rank_s(program))
 
@@ -404,10 +414,12 @@ class Dispatcher:
         if program.fixed_plan is not None and self._is_in_service(program.fixed_plan.footprint):
             return program.fixed_plan
         load = self.table.light_load if self._goes_first(program) else self.table.running_load
-        affinity = self._get_affinity_hop_counts(program.id)
+        affinity = self._get_affinity_hop_counts(program.affinity_id)
         return (yield from plan_program(self.policy, self.network, program.demand, load, free_data_qubits, affinity))
 
     def _find_blocker(self, program: ScheduledProgram, footprint: Footprint) -> Blocker | None:
+        if self._is_batch_running(program):
+            return _BATCH_BLOCKER
         starting_count = 0
         if program.demand.deadline_s is not None and not self.deadlines.is_reserved(program):
             # It may not yield to the reserved programs, so it must leave them their share of the running limit.

@@ -105,6 +105,11 @@ class ScheduledProgram:
         return self.admitted_at_s + (self.demand.deadline_s or math.inf)
 
     @property
+    def affinity_id(self) -> str:
+        """The ID whose shard selects its neighborhood. The programs of a sequential batch share one."""
+        return self.demand.sequential_batch_id or self.id
+
+    @property
     def is_successor(self) -> bool:
         return bool(self.sequence) and self.sequence[0] is not self
 

@@ -19,7 +19,7 @@ SHORT_DURATION_S = 0.1
 class ProgramTable:
     """`running_load` sums the running programs, and `light_load` those of them that are light.
 
-    `crossing_count` of them span regions.
+    `crossing_count` of them span regions, and `running_batch_counts` counts them by `Demand.sequential_batch_id`.
     Change a program's `state`, `plan` and `remaining_fraction` only through this class. `deadline_revision` counts
     those changes for the programs with deadlines, and `tightening_revision` those that may make one of them urgent.
     """
@@ -30,6 +30,7 @@ class ProgramTable:
         self.light_load = Load(network)
         self.active_counts: Counter[str] = Counter()
         self.running_counts: Counter[str] = Counter()
+        self.running_batch_counts: Counter[str] = Counter()
         self.deadline_revision = self.tightening_revision = self.crossing_count = 0
         self.short_duration_s = SHORT_DURATION_S * network.testbed.spec.time_scale
         self._network = network
@@ -144,6 +145,8 @@ class ProgramTable:
         assert self.active_counts == Counter(program.user for program in programs)
         assert self.crossing_count == sum(p.plan.footprint.spans_regions for p in self._running.values() if p.plan)
         assert self.running_counts == Counter(program.user for program in self._running.values())
+        batch_ids = (program.demand.sequential_batch_id for program in self._running.values())
+        assert self.running_batch_counts == Counter(filter(None, batch_ids))
         assert all(p in p.sequence and p.sequence[0].sequence is p.sequence for p in programs if p.sequence)
         for program in self._running.values():
             assert program.plan is not None and program.blocker is None and not program.is_successor
@@ -176,6 +179,8 @@ class ProgramTable:
             counts[program.user] += sign
             if not counts[program.user]:
                 del counts[program.user]
+        if program.is_running and (batch_id := program.demand.sequential_batch_id):
+            self.running_batch_counts += Counter({batch_id: sign})
         if program.plan is not None and program.is_running:
             for load in (self.running_load, self.light_load)[: 1 + program.is_light]:
                 load.add_footprint(program.plan.footprint, program.remaining_fraction, sign)
