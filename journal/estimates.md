@@ -61,10 +61,9 @@ On a real cluster (4 cores, 3 coordinators, 1 shard, 2 workers, fsync on, `time_
 
 ## Limits
 
-- The model has no CPU time for local operations. A burst of 100,000 on a real cluster took 0.47 s, for an estimate of about 0.3 s.
-- Pools on six hops with few slots or slow links waste more pairs than the model: one such case is at 0.74 times its run.
-- Three sequential chains over two `superconducting` hops are at 0.69 times their run. The devices count a slot as lent once its release is computed, and leave a
-  shared one idle meanwhile. That is no documented policy, so the model does not copy it. `explain` then reports contention, as it did for 1 of 98 lone runs.
+- The hosts' time is a constant per operation, measured on one kind of server. It was missing for local operations; see [the bug](bugs/estimate-ignored-local-operations.md).
+- The first model gave 0.74 of the run for pools on six hops, and 0.69 for three sequential chains over two `superconducting` hops. Since the forecast runs in the
+  devices' kernel, five such cases are at 0.98 to 1.03.
 - Under load, the idle forecast is multiplied by the closed forms' ratio, and the fidelity stays the idle one.
 
 ## Contention in `explain`

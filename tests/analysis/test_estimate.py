@@ -8,13 +8,20 @@ from qlease.compiler.pipeline import compile_submission
 from qlease.forecast import runs, trials
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
-from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride
+from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride, Testbed
 from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import EstimateProgram
 from qlease.protocol.estimates import AdmissionEstimate
+from qlease.scheduler.admission.estimate import build_estimate
+from qlease.scheduler.performance.load import Load
+from qlease.scheduler.performance.network import Network
+from qlease.scheduler.performance.route_model import RouteModel
+from qlease.scheduler.placement.load_aware import LoadAwarePolicy
+from qlease.scheduler.placement.planner import plan_on_idle_network
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.analysis.circuits import HEADER, TESTBED, build_chain
 from tests.analysis.estimate_grid import Case, build_case, compare_with_runs, estimate_program, measure_deadline_share
+from tests.scheduler.steps import run_steps
 from tests.verify.harness import build_line_testbed
 
 BELL = Submission(f"{HEADER}qreg q[2]; creg c[2]; h q[0]; cx q[0], q[1]; measure q -> c;")
@@ -101,6 +108,15 @@ def test_estimate_has_the_commits_of_a_small_program_and_between_its_executions(
 def test_estimate_has_the_waits_for_lease_windows():
     submission = Submission(f"{HEADER}qreg q[40];" + "x q;" * 100, shots=0, optimize=False)
     assert compare_with_runs(Case("", TESTBED, Settings(lease_window=25), submission)).is_accurate
+
+
+def test_estimate_has_the_time_of_real_hosts_for_local_operations():
+    testbed = Testbed(TESTBED)
+    demand = compile_submission(Submission(f"{HEADER}qreg q[200];" + "x q;" * 500, optimize=False), testbed).demand
+    network = Network(RouteModel(testbed, Settings(), has_real_hosts=True))
+    plan = run_steps(plan_on_idle_network(LoadAwarePolicy(), network, demand))
+    # On a cluster, these 100,000 operations take 0.34 to 0.47 s.
+    assert build_estimate(network, plan, Load(network), 0, 0).costs.min_duration_s == pytest.approx(0.4, rel=0.25)
 
 
 def test_running_programs_lengthen_the_estimate():

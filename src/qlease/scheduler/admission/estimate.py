@@ -31,6 +31,10 @@ _NORM_EXPONENT = 1.7
 # These are about three times the values from a current server's cores; see journal/bugs/deadline-ignored-host-time.md.
 _HOST_OPERATION_S = 30e-6
 _HOST_PAIR_S = 5e-6
+# A public estimate uses these measured means; see journal/bugs/estimate-ignored-local-operations.md.
+_MEAN_HOST_LOCAL_S = 3.8e-6
+_MEAN_HOST_REMOTE_S = 7e-6
+_MEAN_HOST_PAIR_S = 4e-6
 # The round trips between a worker and the coordinators for the plan, the first lease and the last report.
 _START_AND_FINISH_ROUND_TRIP_COUNT = 8
 # The probability with which the random generation times of a program may exceed what its deadline allows for them.
@@ -77,6 +81,14 @@ def estimate_host_time_s(network: Network, footprint: Footprint) -> float:
     """Return the real time that a program needs, however fast the declared devices are."""
     operation_s = footprint.demand.remote_operation_count * _HOST_OPERATION_S
     return network.model.has_real_hosts * (operation_s + footprint.pair_count * _HOST_PAIR_S)
+
+
+def _estimate_mean_host_time_s(network: Network, footprint: Footprint) -> float:
+    """Return `estimate_host_time_s` without its margin, and with the local operations."""
+    demand = footprint.demand
+    local_s = (demand.operation_count - demand.remote_operation_count) * _MEAN_HOST_LOCAL_S
+    remote_s = demand.remote_operation_count * _MEAN_HOST_REMOTE_S + footprint.pair_count * _MEAN_HOST_PAIR_S
+    return network.model.has_real_hosts * (local_s + remote_s)
 
 
 def estimate_run_time_s(network: Network, footprint: Footprint, load: Load) -> float:
@@ -135,7 +147,7 @@ def build_estimate(network: Network, plan: Plan, load: Load, queue_wait_s: float
     footprint = plan.footprint
     idle_s = _estimate_device_time_s(network, footprint, 0.0)
     loaded_s = _estimate_device_time_s(network, footprint, _estimate_competing_s(footprint, load))
-    min_duration_s = max(estimate_host_time_s(network, footprint), estimate_network_time_s(network, footprint))
+    min_duration_s = max(_estimate_mean_host_time_s(network, footprint), estimate_network_time_s(network, footprint))
     return AdmissionEstimate(
         placement=plan.placement,
         mean_hop_count=footprint.mean_hop_count,
