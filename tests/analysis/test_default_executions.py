@@ -153,9 +153,19 @@ def test_other_batches_run_side_by_side(testbed, fields):
     assert len(compile_batch(submission, Testbed(BUILT_IN_TESTBEDS[testbed]))) >= 8
 
 
-def test_points_of_a_batch_share_one_placement_on_unequal_devices():
-    testbed = Testbed(TestbedSpec(processor_overrides=(ProcessorOverride(0, readout_error=0.1),)))
-    assert len(compile_batch(Submission(ROTATION, bindings={"theta": (0.0,) * 40}), testbed)) == 1
+@pytest.mark.parametrize(
+    ("fields", "source"),
+    [
+        ({"processor_overrides": (ProcessorOverride(0, readout_error=0.1),)}, ROTATION),
+        ({"processor_overrides": (ProcessorOverride(0, measurement_duration_us=5000),)}, ROTATION),
+        ({"link_overrides": (LinkOverride((0, 1), link_delay_us=2000),)}, ROTATION),
+        ({"t2_ms": 30}, ROTATION.replace("cx q[0], q[1];", "c[0] = measure q[0]; if (c[0]) s q[1];")),
+    ],
+    ids=["noise", "durations", "link delays", "round trips"],
+)
+def test_points_of_a_batch_share_one_placement_on_unequal_devices(fields, source):
+    submission = Submission(source, partition=(0, 1), bindings={"theta": (0.0,) * 40})
+    assert len(compile_batch(submission, Testbed(TestbedSpec(**fields)))) == 1
 
 
 def test_estimate_includes_every_execution_and_barrier():

@@ -130,12 +130,17 @@ def is_noise_load_dependent(program: CompiledProgram, testbed: Testbed) -> bool:
         return True
     if demand.pinned_processors is not None:
         return False
-    devices = {(spec.noise, spec.gate_duration_ns, spec.measurement_duration_ns) for spec in testbed.processors}
     # The round trips of its processors decide how long a qubit waits for a measured bit.
-    if demand.barrier_ns and (demand.signal_edges or len(devices) > 1):
+    if demand.barrier_ns and demand.signal_edges:
         return True
-    noises, fidelities = {spec.noise for spec in testbed.processors}, {link.initial_fidelity for link in testbed.links}
-    return max(len(noises), len(fidelities)) > 1
+    # A gate, a measurement and a link's delay are also storage time of a pair.
+    are_durations_noise = bool(demand.edges or demand.barrier_ns)
+    processors = {
+        (spec.noise, are_durations_noise and (spec.gate_duration_ns, spec.measurement_duration_ns))
+        for spec in testbed.processors
+    }
+    links = {(link.initial_fidelity, link.delay_ns) for link in testbed.links if demand.edges}
+    return max(len(processors), len(links)) > 1
 
 
 def count_executions(shots: int, shot_correlation: float) -> int:
