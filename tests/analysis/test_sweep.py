@@ -1,5 +1,6 @@
 import json
-from unittest.mock import Mock
+import math
+from unittest.mock import Mock, patch
 
 import msgspec
 import pandas as pd
@@ -9,7 +10,7 @@ from scipy import stats
 import qlease
 from qlease.analysis import run_sweep, simulated_trial
 from qlease.analysis.simulated_trial import simulate_trial
-from qlease.analysis.trial import Trial
+from qlease.analysis.trial import Trial, TrialResult
 from qlease.cli.main import main
 from qlease.model.errors import UnavailableError
 from qlease.model.program import Submission
@@ -58,6 +59,24 @@ def test_times_and_pairs_are_those_of_one_execution(condition, options):
     assert table["physical_time_s"][0] == pytest.approx(table["physical_time_s"][1], rel=0.2)
     assert table["turnaround_s"][0] == pytest.approx(table["turnaround_s"][1], rel=0.2)
     assert progress == [(count, 4) for count in range(1, 5)]
+
+
+def test_point_that_is_too_large_to_sample_lacks_only_the_values_of_functions():
+    source = f"{HEADER}qreg q[2]; creg c[2]; h q[0]; cx q[0], q[1]; measure q -> c;"
+    results = [
+        TrialResult("completed", None, {"pair_count": 1}, [{"00": 1}]),
+        TrialResult("completed", None, {"pair_count": 1}, [], "too large to sample: the budget is 30 s"),
+    ]
+    with patch.object(simulated_trial, "simulate_trial", Mock(side_effect=results)):
+        table = run_sweep(source, {"t1_ms": [2000, 600]}, seeds=1, process_count=1, functions={"keys": len}).summary
+    assert table["keys"].isna().tolist() == table["sampling_note"].notna().tolist() == [False, True]
+    assert table["pair_count"].tolist() == [1, 1]
+
+
+def test_function_gets_the_counts_of_a_single_binding():
+    source = 'OPENQASM 3; include "stdgates.inc"; input float t; qubit q; rx(t) q; bit c = measure q;'
+    options = {"testbed": TESTBED, "seeds": 1, "functions": {"ones": lambda counts: counts["1"]}, "shots": 7}
+    assert run_sweep(Submission(source, bindings={"t": (math.pi,)}), {"seed": [1]}, **options).summary["ones"][0] == 7
 
 
 def test_swept_noise_replaces_overrides_and_another_key_warns_of_them():

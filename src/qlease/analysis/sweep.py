@@ -181,9 +181,11 @@ def _check_function_names(functions: Mapping[str, CountsFunction], parameter_nam
 
 def _apply_functions(result: TrialResult, functions: Mapping[str, CountsFunction]) -> TrialResult:
     """Replace the counts by each function's mean over the programs. It runs here, so it need not be picklable."""
-    if functions and result.outcome == "completed" and not result.counts:
+    # Whether a circuit is too large can depend on the point, which then has no values.
+    is_too_large = "too large to sample" in (result.sampling_note or "")
+    if functions and result.outcome == "completed" and not (result.counts or is_too_large):
         raise InvalidInputError(
-            "functions need counts, but the circuit measures nothing, is too large, or has shots=0 or several bindings"
+            "functions need counts, but the circuit measures nothing, or has shots=0 or several bindings"
         )
     values = {
         name: statistics.fmean(float(function(counts)) for counts in result.counts)

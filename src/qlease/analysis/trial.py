@@ -37,7 +37,7 @@ class Trial(msgspec.Struct, frozen=True):
 class TrialResult(msgspec.Struct, frozen=True):
     """`outcome` is `refused` if every program was, and `failed` if an accepted program did not complete.
 
-    `counts` has the counts of each completed program that was sampled, and `sampling_note` the programs' notes.
+    `counts` has those of each program that was sampled at one point, and `sampling_note` the programs' notes.
     `max_executions` is the most that a point of a program had.
     """
 
@@ -111,7 +111,9 @@ def summarize_outcomes(outcomes: list[ProgramStatus | QleaseError], timeout_s: f
             reason = status.error or f"still {status.state} after timeout_s={timeout_s:g}, at {progress}"
             return TrialResult("failed", reason, {})
     metrics = _compute_metrics(statuses) | {"refused_share": len(refusals) / len(outcomes)}
-    counts = [status.counts for status in statuses if status.counts]
+    counts = [
+        tables[0] for item in statuses if len(tables := item.point_counts or [item.counts or {}]) == 1 and tables[0]
+    ]
     note, max_executions = join_sampling_notes(statuses), max(status.point_executions for status in statuses)
     return TrialResult("completed", refusals[0] if refusals else None, metrics, counts, note, max_executions)
 
