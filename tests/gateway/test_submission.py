@@ -71,6 +71,12 @@ def test_retry_returns_same_program_even_under_overload(gateway):
     assert gateway.pool.sources == ["circuit"]
 
 
+def test_one_execution_conflicts_with_a_program_that_has_several_by_default(gateway):
+    gateway.cluster.update_program(submit_source(gateway.alice, key="key").json()["id"], executions=35)
+    body = {"source": "circuit", "executions": 1}
+    assert gateway.alice.post("/v1/programs", json=body, headers={"Idempotency-Key": "key"}).status_code == 409
+
+
 def test_keys_are_scoped_to_their_user(gateway):
     assert submit_source(gateway.alice, key="key").json()["id"] != submit_source(gateway.bob, key="key").json()["id"]
 

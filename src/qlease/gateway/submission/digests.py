@@ -25,11 +25,12 @@ class BodyDigests(NamedTuple):
     """Whitespace, key order and explicit defaults do not change `canonical`.
 
     `as_ordered` also depends on the order of the keys in `bindings`. Releases up to 0.5.0 stored that one.
-    It omits an `executions` of 1, which was the default up to release 0.6.0.
+    If the body `has_one_execution`, it omits that field, whose default was 1 up to release 0.6.0.
     """
 
     canonical: bytes
     as_ordered: bytes
+    has_one_execution: bool = False
 
 
 def encode_digests(body: bytes) -> bytes:
@@ -41,7 +42,8 @@ def encode_digests(body: bytes) -> bytes:
     as_ordered = hashlib.sha256(msgspec.json.encode(as_stored)).digest()
     if not has_one_execution and list(submission.bindings or ()) == sorted(submission.bindings or ()):
         return as_ordered + as_ordered
-    return hashlib.sha256(msgspec.json.encode(submission, order="deterministic")).digest() + as_ordered
+    canonical = hashlib.sha256(msgspec.json.encode(submission, order="deterministic")).digest()
+    return canonical + as_ordered + b"\x01" * has_one_execution
 
 
 class Digester:
@@ -57,7 +59,8 @@ class Digester:
             digest = (await asyncio.to_thread(hashlib.sha256, body)).digest()
             return BodyDigests(digest, digest)
         encoded = encode_digests(body) if len(body) <= MAX_INLINE_BYTES else await self._run_process(user, body)
-        return BodyDigests(encoded[:_DIGEST_BYTES], encoded[_DIGEST_BYTES:])
+        end = 2 * _DIGEST_BYTES
+        return BodyDigests(encoded[:_DIGEST_BYTES], encoded[_DIGEST_BYTES:end], bool(encoded[end:]))
 
     async def _run_process(self, user: str, body: bytes) -> bytes:
         try:

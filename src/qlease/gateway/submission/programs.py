@@ -157,7 +157,9 @@ class Submitter:
             self._backend.skip_former_owners(attempt.program_id)
         if request.may_be_retry and digests.as_ordered != digests.canonical:
             with contextlib.suppress(ConflictError):
-                if await self.find_program(attempt):
+                status = await self.find_program(attempt)
+                # With several executions, it is a later release's program whose body omitted that field.
+                if status and not (digests.has_one_execution and status.point_executions > 1):
                     return attempt
         return attempt._replace(digest=digests.canonical)
 
