@@ -79,6 +79,7 @@ def test_malformed_body_is_refused(body, message):
         ({"name": "a\x1b[2J"}, InvalidInputError, "control characters"),
         ({"pinned": True}, InvalidInputError, "pinned needs a partition"),
         ({"partition": (0, 1)}, InvalidInputError, "2 entries, but the circuit has 4 qubits"),
+        ({"partition": (0, 1, 2**64, 0)}, InvalidInputError, "must be below"),
         ({"partition": (0, 1, -1, 0)}, InvalidInputError, "must not be negative"),
         ({"partition": (0, 1, 1, 0), "processor_count": 3}, InvalidInputError, "partition has 2 parts"),
         ({"partition": (7, 7, 7, 7)}, ProgramRefusedError, "part 7 of partition has 4 qubits"),

@@ -29,8 +29,6 @@ def choose_partition(circuit: Circuit, submission: Submission, testbed: Testbed)
         )
     sizes = Counter(submission.partition)
     labels = sorted(sizes)
-    if labels[0] < 0:
-        raise InvalidInputError(f"partition contains {labels[0]}; its entries must not be negative")
     if submission.processor_count not in (None, len(labels)):
         raise InvalidInputError(
             f"processor_count is {submission.processor_count}, but partition has {len(labels)} parts; give only one"

@@ -50,6 +50,8 @@ def validate_submission(submission: Submission) -> None:
         _check_range("the number of sources", len(submission.sources), 1, MAX_PROGRAMS)
     elif not submission.source:
         raise InvalidInputError("invalid submission: `source` is empty or missing")
+    if submission.partition and not 0 <= min(submission.partition) <= max(submission.partition) < 2**64:
+        raise InvalidInputError("the entries of partition must not be negative, and must be below 2**64")
     if submission.pinned and submission.partition is None:
         raise InvalidInputError("pinned needs a partition: one physical processor index per qubit")
 
