@@ -39,7 +39,7 @@ execution and from the first ratio.
 
 The price is the gap to the last column, a factor of 2 to over 100. The parity's variance is mostly that of the pair's initial error. A qubit that only
 idles has no such floor, and the compiler cannot know which outcome will be published. The bound is a model where waits are not independent
-exponentials: it knows no other programs, and takes the hops of a typical idle placement.
+exponentials: it knows no other programs, and takes [the routes of an idle testbed](executions-on-real-routes.md).
 
 The limit of 1.5 on the variance ratio leaves room below a factor of 1.5 in scatter. A single execution may reach 2, because the bound for two hops on
 `reference` is 1.7 (measured: 1.15), and a second execution would nearly double the pairs of every default program with a triangle of parts.
@@ -57,7 +57,7 @@ others finished. With a long delay on one qubit the change is total. Points of a
 | The shard leases one execution at a time (chosen) | 46 ms on `trapped-ion` | |
 
 With leases, every execution starts as a program does. From the first gate to the last measurement, 400 single executions took 5.6 +- 0.2 ms and
-2,000 behind barriers 5.3 +- 0.1 ms. The parity above became 0.793 +- 0.003. Without T1 or T2 an idle qubit has no noise, so there is no barrier.
+2,000 behind barriers 5.3 +- 0.1 ms. The parity above became 0.793 +- 0.003. Without T1 or T2 an idle qubit has no noise, so I left out the barrier. That [was wrong](bugs/shots-changed-the-mean.md) for stored pairs.
 
 Batches showed a second effect. Forty equal points over six hops on `reference` had enough executions, and still scattered 1.7 times too much, because their 20
 programs competed for routes. Such a batch is now one program. That gives up its parallelism, which an explicit `executions` restores.

@@ -20,6 +20,7 @@ from qlease.sampler import outputs
 from qlease.sampler.noise import schedule
 from qlease.verify import simulated_cluster
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from tests.expected_failures import expect_failure
 from tests.verify.dynamic_circuits import create_dynamic_operations, format_qasm
 from tests.verify.harness import build_line_testbed, create_cluster
 
@@ -159,6 +160,14 @@ def test_fault_is_left_out_of_a_chain_on_three_hops(sampling_jobs, fault):
 def test_fault_is_left_out_of_the_queue_of_a_link(sampling_jobs, fault):
     expected_ns, actual_ns, _ = compare_runs(sampling_jobs, repeat(CONTENDED_GATES, 100), (1, 2), fault)
     assert actual_ns.max() == pytest.approx(expected_ns.max(), rel=0.01)
+
+
+@expect_failure("a rollback drops the wait that an unfinished remote operation has accumulated", "assert actual_end_ns")
+def test_rollback_is_left_out_of_a_chain_that_longer_routes_starve(sampling_jobs):
+    for inject_fault in (None, restart_worker):
+        run_program(repeat(CONTENDED_GATES, 100), (0, 3, 0, 2, 1, 3, 1, 2), inject_fault, claim_protocol="wound-wait")
+    expected_end_ns, actual_end_ns = (get_times_ns(job).max() for job in sampling_jobs)
+    assert actual_end_ns == pytest.approx(expected_end_ns, rel=0.05)
 
 
 @pytest.mark.parametrize("fault", ["one worker paused", "controller paused", "shard paused beyond its leases"])
