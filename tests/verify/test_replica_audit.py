@@ -5,20 +5,25 @@ import shutil
 import sqlite3
 
 import pytest
+from msgspec.structs import replace
 
+from qlease.cluster.config import read_config, store_cached_map
+from qlease.model.program import PARITIES_OUTPUT, Submission
 from qlease.model.settings import Settings
 from qlease.model.time_units import SECOND
 from qlease.storage.log_reader import SNAPSHOT_FILE
 from qlease.storage.records.database import RECORDS_FILE
 from qlease.storage.records.rows import build_row
 from qlease.storage.records.table import RecordTable
+from qlease.verify.audit import directory_audit
 from qlease.verify.audit.audit_records import get_audit_directory
 from qlease.verify.audit.directory_audit import audit_cluster
+from qlease.verify.audit.evidence import Violation
 from qlease.verify.audit.replica_checks import check_program_presence
 from qlease.verify.audit.replica_reader import ReplicaExport
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.scenario import SMALL_LIMITS
-from tests.verify.harness import build_line_testbed, submit_mirror_program, write_data_directory
+from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, write_data_directory
 
 
 @pytest.fixture(scope="module")
@@ -139,3 +144,32 @@ def test_backup_needs_one_replica_and_the_audit_changes_no_file(directory):
     files = read_files()
     assert list_violations(directory) == []
     assert read_files() == files
+
+
+def test_output_that_one_replica_lacks_is_reported(tmp_path):
+    cluster = create_cluster()
+    job = cluster.submit(Submission("H 0\nCX 0 1\nM 0 1\nDETECTOR rec[-1]", (0, 1), shots=10))
+    assert cluster.run_until_done()
+    cluster.simulator.run_for(10 * SECOND)
+    state = cluster.simulator.get_node(cluster.find_leader(cluster.groups[1])).state
+    key = f"blob/{state.program_store.find_program(job.id).blobs[PARITIES_OUTPUT].number}/0"
+    # The log's replay would write the row again.
+    for name in cluster.groups[1]:
+        cluster.simulator.get_node(name).replica._snapshotter.create_snapshot()
+    cluster.simulator.run_for(SECOND)
+    omit_record(directory := write_data_directory(cluster, tmp_path), "ledger-0-c1", key)
+    (violation,) = list_violations(directory)
+    assert violation.startswith("P3 replica ledger-0-c1: it is damaged") and key in violation
+
+
+@pytest.mark.parametrize(("has_changed", "expected_count"), [(False, 1), (True, 0)])
+def test_violation_during_a_change_of_the_map_is_checked_again(directory, monkeypatch, has_changed, expected_count):
+    def check_presence(exports):
+        monkeypatch.undo()
+        if has_changed:
+            store_cached_map(directory, replace(read_config(directory.cluster_file).cluster_map, version=1))
+        yield Violation("timing", "processor 0", "it used the slots of a later testbed")
+
+    monkeypatch.setattr(directory_audit, "check_program_presence", check_presence)
+    report = audit_cluster(directory.path, process_count=1, running_nodes=["ledger-0-c1"])
+    assert len(report.violations) == expected_count

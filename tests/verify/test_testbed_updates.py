@@ -17,8 +17,11 @@ from qlease.protocol.cluster_map import encode_map
 from qlease.protocol.layout_changes import replace_testbed
 from qlease.protocol.layout_history import TestbedVersion
 from qlease.protocol.node import Kind
+from qlease.verify.audit.evidence import ShardContext
+from qlease.verify.audit.replica_reader import decode_program, export_simulated_replica
+from qlease.verify.audit.trace_checks import TraceChecker
 from qlease.verify.circuits import generate_mirror_program
-from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.audit import SimulatedAuditor, group_events, group_run_traces
 from qlease.verify.simulation.map_changes import SimulatedOperator, list_testbed_fields
 from tests.verify.harness import assert_no_violation, create_cluster, submit_mirror_program, wait_for_results
 from tests.verify.test_finality import drop_reports
@@ -270,3 +273,29 @@ def test_shard_that_gets_the_map_late_runs_nothing_on_the_added_devices_before()
     assert new_job.status is None and not old_job.is_done
     cluster.simulator.interceptor = None
     assert_no_violation(auditor.audit_after_recovery())
+
+
+@pytest.mark.parametrize("durations_us", [(100, 1000), (1000, 100)])
+def test_audit_accepts_a_cutoff_across_a_change_of_durations(durations_us):
+    first, second = (replace(RING, measurement_duration_us=duration_us) for duration_us in durations_us)
+    cluster = create_cluster(first)
+    program = generate_mirror_program(Random(0), (0, 2), 10, pinned=True, executions=100)
+    auditor, job = SimulatedAuditor(cluster), cluster.submit(replace(program.submission, cutoff_ms=1))
+    wait_for_results(cluster, job, TIMEOUT_NS)
+    update_testbed(cluster, second)
+    assert_no_violation(auditor.audit_after_recovery())
+    assert job.status.resumed_testbed_version == 2
+
+
+def test_audit_of_traces_that_are_later_than_an_update_knows_its_links():
+    cluster = create_cluster(first := replace(RING, links=RING.links[:3]))
+    job = submit_mirror_program(cluster, (0, 3), gate_count=10, executions=30)
+    wait_for_results(cluster, job, TIMEOUT_NS)
+    program = decode_program(export_simulated_replica(cluster.disks["ledger-0-c0"], cluster.layout, 0).programs[job.id])
+    update_testbed(cluster, replace(RING, links=((0, 1), (1, 2), (0, 3))))
+    later_testbeds = [Testbed(cluster.layout.testbed)]
+    context = ShardContext(Testbed(first), 3, "", program.status.submitted_at, (), later_testbeds=later_testbeds)
+    assert cluster.run_until_done() and len(list_remote_results(cluster, job)[-1].route) == 2
+    events = [event._replace(may_be_unreported=True) for event in group_events(cluster.traces)[job.id]]
+    checker = TraceChecker(program, context._replace(defers_corrections=True).select_testbed(program))
+    assert list(checker.check_events(events, group_run_traces(cluster.traces)[job.id])) == []

@@ -1,6 +1,7 @@
 """How the versions of a testbed relate. Their devices keep their numbers, so a program can continue on a later one."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -60,8 +61,8 @@ def combine_versions(specs: Sequence[TestbedSpec]) -> TestbedSpec:
     )
 
 
-def build_bounding_testbed(testbeds: Sequence[Testbed]) -> Testbed:
-    """Return the `combine_versions` of `testbeds`, in which each device has its shortest delays and its most slots."""
+def build_bounding_testbed(testbeds: Sequence[Testbed], choose_delay: Callable[[int, int], int] = min) -> Testbed:
+    """Return the `combine_versions` of `testbeds`, with each device's most slots and shortest or longest delays."""
     if len(testbeds) == 1:
         return testbeds[0]
     bounds = Testbed(combine_versions([testbed.spec for testbed in testbeds]))
@@ -69,13 +70,15 @@ def build_bounding_testbed(testbeds: Sequence[Testbed]) -> Testbed:
         for index, link in enumerate(testbed.links):
             other = bounds.links[index]
             bounds.links[index] = other._replace(
-                delay_ns=min(other.delay_ns, link.delay_ns),
-                attempt_period_ns=min(other.attempt_period_ns, link.attempt_period_ns),
+                delay_ns=choose_delay(other.delay_ns, link.delay_ns),
+                attempt_period_ns=choose_delay(other.attempt_period_ns, link.attempt_period_ns),
             )
         for index, spec in enumerate(testbed.processors):
             known = bounds.processors[index]
-            durations = {
-                key: min(getattr(spec, key), getattr(known, key)) for key in spec._fields if key.endswith("_ns")
+            durations: dict[str, Any] = {
+                key: choose_delay(getattr(spec, key), getattr(known, key))
+                for key in spec._fields
+                if key.endswith("_ns")
             }
             bounds.processors[index] = known._replace(
                 **durations, communication_qubits=max(spec.communication_qubits, known.communication_qubits)

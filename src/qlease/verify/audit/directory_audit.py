@@ -35,10 +35,12 @@ from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import Testbed
 from qlease.model.testbed_updates import build_bounding_testbed
 from qlease.model.time_units import SECOND
+from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import get_node_index
 from qlease.protocol.layout_history import check_layout
 from qlease.runtime.network.framing import ProtocolError
 from qlease.storage.object_store import open_object_store
+from qlease.verify.audit.archive_checks import check_bundle
 from qlease.verify.audit.audit_records import (
     has_node_stopped,
     read_client_records,
@@ -71,6 +73,7 @@ from qlease.verify.parallel import open_executor
 # How long a running worker's report may take to reach the replica's disk.
 REPORT_DELAY_NS: Final = 2 * SECOND
 BYTES_PER_PROCESS: Final = 4 << 20
+_MAX_REPEAT_COUNT: Final = 2
 
 
 def audit_cluster(
@@ -87,6 +90,33 @@ def audit_cluster(
     `has_complete_traces` declares that no worker lost power, so that no missing trace record is exempted. With
     `shards`, only their programs are checked, and only their replicas are needed.
     """
+    audit = partial(_run_audit, data_directory, outages, process_count, running_nodes, has_complete_traces, shards)
+    cluster = open_cluster(data_directory)
+    for _ in range(_MAX_REPEAT_COUNT if running_nodes or _list_running_nodes(cluster) else 0):
+        # Evidence from both sides of a change of the cluster map can contradict itself, and name unknown devices.
+        first_map = _read_map(cluster)
+        try:
+            if (report := audit()).is_clean or (first_map.change is None and _read_map(cluster) == first_map):
+                return report
+        except LookupError:
+            if first_map.change is None and _read_map(cluster) == first_map:
+                raise
+    return audit()
+
+
+def _read_map(cluster: ClusterHandle) -> ClusterMap:
+    cluster.reload_config()
+    return cluster.config.cluster_map
+
+
+def _run_audit(
+    data_directory: str | os.PathLike[str],
+    outages: Sequence[Outage],
+    process_count: int | None,
+    running_nodes: Collection[str] | None,
+    has_complete_traces: bool,
+    shards: Sequence[int],
+) -> AuditReport:
     cluster = open_cluster(data_directory)
     check_seal(cluster.config, cluster.directory.cluster_file, cluster.directory)
     if not cluster.config.is_local and not cluster.directory.nodes.exists():
@@ -127,6 +157,7 @@ class _Auditor:
         self._executor = executor
         self._running_nodes = running_nodes
         self._outages = outages
+        self._open_store = partial(open_object_store, cluster.directory.archive_credentials_file, False)
         self._report = AuditReport()
         self._client_records: defaultdict[str, list[ClientRecord]] = defaultdict(list)
         self._trace_sources: defaultdict[str, list[TraceSource]] = defaultdict(list)
@@ -209,7 +240,7 @@ class _Auditor:
                 name in self._running_nodes,
                 committed_only,
                 self._work_directory,
-                functools.partial(open_object_store, self._cluster.directory.archive_credentials_file, False),
+                self._open_store,
             )
             for name in names
         }
@@ -284,6 +315,11 @@ class _Auditor:
         committed = self._export_replicas(stale_names, committed_only=True)
         if not self._running_nodes:
             self._check_commit_indices(shard, exports, replica_count)
+        self._check_archive(shard, newest)
+        omitted_ids = frozenset(key for item in (*exports.values(), *committed.values()) for key in item.unreadable_ids)
+        for group in (exports, committed):
+            group.update({name: export.omit_programs(omitted_ids) for name, export in group.items()})
+        newest = exports[newest_name]
         prefixes = {name: export for name, export in exports.items() if name not in stale_names} | committed
         for violation in check_program_presence(prefixes):
             self._report.add_violation(violation)
@@ -328,6 +364,12 @@ class _Auditor:
             )
             for task in tasks
         ]
+
+    def _check_archive(self, shard: int, newest: ReplicaExport) -> None:
+        """The replicas share the archive, so its damage is reported once, and as none of theirs."""
+        damage = self._executor.map(partial(check_bundle, open_store=self._open_store), newest.bundles)
+        for message in sorted(newest.archive_damage.union(*damage)):
+            self._report.add_violation(Violation("P3", f"shard {shard}", message))
 
     def _check_commit_indices(self, shard: int, exports: dict[str, ReplicaExport], replica_count: int) -> None:
         commit_index = max(export.commit_index for export in exports.values())

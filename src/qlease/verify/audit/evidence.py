@@ -202,9 +202,14 @@ class ShardContext(NamedTuple):
     later_testbeds: Sequence[Testbed] = ()
     swapping: str = "parallel"
 
-    def select_testbed(self, program: StoredProgram) -> "ShardContext":
-        """Return this context with the `testbed` of the program's version, and of those on which it has resumed."""
+    def select_testbed(self, program: StoredProgram, choose_delay: Callable[[int, int], int] = min) -> "ShardContext":
+        """Return this context with the `testbed` of the program's version, and of those on which it has resumed.
+
+        That gives lower bounds on durations, or with `choose_delay=max` upper bounds.
+        """
         first, last = program.status.testbed_version, program.status.resumed_testbed_version
         return self._replace(
-            testbed=build_bounding_testbed((self.testbed, *self.later_testbeds)[first - 1 : last or first])
+            testbed=build_bounding_testbed(
+                (self.testbed, *self.later_testbeds)[first - 1 : last or first], choose_delay
+            )
         )

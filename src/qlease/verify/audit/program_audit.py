@@ -33,7 +33,7 @@ def audit_program(evidence: ProgramEvidence, context: ShardContext) -> AuditRepo
     checks = [_check_client_records(evidence, context)]
     tracer = None
     if program is not None:
-        context = context.select_testbed(program)
+        slowest_testbed, context = context.select_testbed(program, max).testbed, context.select_testbed(program)
         report.add_count("programs")
         report.add_count("operations", len(program.results))
         report.add_count("pairs", len(program.pairs))
@@ -43,7 +43,7 @@ def audit_program(evidence: ProgramEvidence, context: ShardContext) -> AuditRepo
         checks += [
             check_lines(program, context.testbed),
             result_checks.check_fidelities(program, context.testbed),
-            result_checks.check_cutoff(program, context.testbed),
+            result_checks.check_cutoff(program, slowest_testbed),
             pair_checks.check_final_states(program, context),
             _compare_replicas(program, {**evidence.copies, **evidence.committed_copies}, context),
         ]

@@ -31,6 +31,8 @@ class TraceChecker:
         self._clock_bounds: ClockBounds | None = None
         self._program = program
         self._testbed = context.testbed
+        # A running program may have resumed on added links since the ledger was read.
+        self._links = (context.testbed, *context.later_testbeds)[-1].links
         self._context = context
         self._pairs = {pair.id: pair for pair in program.pairs}
         # By epoch, the links and the processors that have a record.
@@ -44,7 +46,7 @@ class TraceChecker:
         """`events` must list the events of each process in their order."""
         yield from self._index_events(events)
         for record in (event.record for event in events):
-            device = self._testbed.links[record.link].ends if isinstance(record, HeraldTrace) else record.processor
+            device = self._links[record.link].ends if isinstance(record, HeraldTrace) else record.processor
             self._traced_devices[get_epoch(record.pair_id)].add(device)
         if not self._context.has_shared_clock:
             self._clock_bounds = self._build_clock_bounds()
@@ -153,7 +155,7 @@ class TraceChecker:
         """A controller that fails while it stores a herald leaves a pair that may be listed, and is never used."""
         for pair_id, event in self._heralds.items():
             assert isinstance(event.record, HeraldTrace)
-            link = self._testbed.links[event.record.link].ends
+            link = self._links[event.record.link].ends
             if (pair := self._pairs.get(pair_id)) is None:
                 yield from self._check_unlisted_herald(event, link)
             elif pair.link != link:
