@@ -67,16 +67,18 @@ def audit_data_directory(
 
     If the cluster runs with `--set trace=true`, the ledger is also compared with the devices' own records.
     """
+    from qlease.cli.submission import interrupt_on_termination
     from qlease.verify.audit.directory_audit import audit_cluster
 
     parsed_outages = [_parse_outage(text) for text in outages or ()]
-    report = audit_cluster(
-        data_directory,
-        outages=parsed_outages,
-        process_count=process_count,
-        has_complete_traces=has_complete_traces,
-        shards=shards or (),
-    )
+    with interrupt_on_termination():
+        report = audit_cluster(
+            data_directory,
+            outages=parsed_outages,
+            process_count=process_count,
+            has_complete_traces=has_complete_traces,
+            shards=shards or (),
+        )
     _finish_audit(report, {}, as_json)
 
 
