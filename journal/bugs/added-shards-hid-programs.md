@@ -21,6 +21,6 @@ and gets 429 while one of them is unreachable, upon which the Python client chan
 
 **Tests.** `tests/gateway/test_owners.py` runs the gateway's routing against a model of seals, refusals, their expiry, retries, maps and caches. `tests/ledger/test_ownership.py` compares a real shard with that model
 for each kind of record. `tests/migrations/test_hidden_programs.py` starts a data directory in which 0.7.0 has hidden four of six programs.
-The simulator's seeds from 150,000,000 repeat, delay and refuse submissions while shards are added. With the earlier routing, 17 of the first 24 fail.
+The simulator's seeds from 150,000,000 repeat, delay and refuse submissions while shards are added. With the earlier routing, 17 of the first 24 fail. With the fix, none of the first 200 does.
 
 **Failed attempt.** A first schedule raised the quota at a fixed time, often before the shards were added, and failed in only 3 of 20 seeds.
