@@ -102,6 +102,12 @@ def test_options_reach_the_program_and_the_seed_repeats_it():
     assert (sample_bits() == sample_bits()).all()
 
 
+class PostselectingTemplate(qml.operation.Operation):
+    @staticmethod
+    def compute_decomposition(wires):
+        return qml.measure(wires, postselect=1).measurements
+
+
 @pytest.mark.parametrize(
     ("function", "shots", "message"),
     [
@@ -109,6 +115,7 @@ def test_options_reach_the_program_and_the_seed_repeats_it():
         (lambda: qml.state(), 10, "not accepted"),
         (lambda: (qml.BitFlip(0.1, 0), qml.sample())[1], 10, "BitFlip"),
         (lambda: (qml.measure(0, postselect=0), qml.sample())[1], 10, "postselection"),
+        (lambda: (PostselectingTemplate(0), qml.sample())[1], 10, "PostselectingTemplate.*postselection"),
         (lambda: qml.expval(qml.measure(0)), 10, "mid-circuit"),
     ],
 )

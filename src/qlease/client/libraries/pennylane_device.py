@@ -109,6 +109,10 @@ class QleaseDevice(Device):  # type: ignore[misc]
 
     def _export_tape(self, tape: QuantumScript) -> str:
         with _convert_tape_errors():
+            # Deferral keeps the statistics of a measured bit, and maps them to the wire that holds it.
+            is_deferred = not any(isinstance(operation, MidMeasure) for operation in tape.operations)
+            if not is_deferred and any(measurement.mv is not None for measurement in tape.measurements):
+                raise InvalidInputError(f"statistics of mid-circuit measurements are not supported; {DEFERRAL_ADVICE}")
             operations = [*tape.operations, *list_basis_rotations(tape.measurements)]
             return export_operations(operations, self._list_wires(tape), can_add_wires=self.wires is None)
 
@@ -152,12 +156,6 @@ def _prepare_tape(tape: QuantumScript, wires: Wires | None, is_deferred: bool) -
     pipeline.add_transform(qml.transforms.broadcast_expand)
     pipeline.add_transform(qml.transform(split_measurements))
     with _convert_tape_errors(), qml.QueuingManager.stop_recording():
-        measurements = [operation for operation in tape.operations if isinstance(operation, MidMeasure)]
-        if any(measurement.postselect is not None for measurement in measurements):
-            raise InvalidInputError("postselection is not supported")
-        # Deferral keeps the statistics of a measured bit, and maps them to the wire that holds it.
-        if measurements and not is_deferred and any(item.mv is not None for item in tape.measurements):
-            raise InvalidInputError(f"statistics of mid-circuit measurements are not supported; {DEFERRAL_ADVICE}")
         tapes, join_results = pipeline([tape])
     return tapes, lambda results: join_results(results)[0]
 

@@ -72,6 +72,8 @@ class _Exporter:
         return [self.indices.setdefault(wire, len(self.indices)) for wire in wires]
 
     def _format_measurement(self, measurement: MidMeasure) -> str:
+        if measurement.postselect is not None:
+            raise InvalidInputError("postselection is not supported")
         if measurement.reset:
             raise InvalidInputError(f"reset=True is not supported; {DEFERRAL_ADVICE}")
         self._bits[measurement] = bit = f"mcms[{self.bit_count}]"
