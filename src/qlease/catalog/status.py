@@ -51,7 +51,10 @@ class ProcessorSummary(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class WorkerSummary(msgspec.Struct, frozen=True, kw_only=True):
-    """The last status of one worker. A worker appears once it has been heard from or is down."""
+    """The last status of one worker. A worker appears once it has been heard from or is down.
+
+    `fault_counts`, `paused_s` and `held_s` start at 0 with each process; see `WorkerStatus`.
+    """
 
     index: int
     is_down: bool
@@ -59,6 +62,9 @@ class WorkerSummary(msgspec.Struct, frozen=True, kw_only=True):
     busy_fraction: float
     relay_round_trip_ms: float
     sent_frame_count: int
+    fault_counts: dict[str, int] = {}
+    paused_s: float = 0.0
+    held_s: float = 0.0
 
 
 class Refusal(msgspec.Struct, frozen=True, kw_only=True):

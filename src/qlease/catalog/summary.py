@@ -189,6 +189,9 @@ def _summarize_workers(leader: CatalogLeader) -> list[WorkerSummary]:
                 busy_fraction=status.busy_fraction if status else 0.0,
                 relay_round_trip_ms=status.relay_round_trip_ns / MILLISECOND if status else 0.0,
                 sent_frame_count=status.sent_frame_count if status else 0,
+                fault_counts=status.fault_counts if status else {},
+                paused_s=status.paused_ns / SECOND if status else 0.0,
+                held_s=status.held_ns / SECOND if status else 0.0,
             )
         )
     return summaries

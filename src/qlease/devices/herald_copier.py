@@ -165,7 +165,7 @@ class HeraldCopier:
                 continuation(False)
         self._send_to_relays(HeraldBatch(self._incarnation, self._take_settled_numbers()), self._relays)
         for run in list(self._host.runs.values()):
-            self._host.fault_run(run)
+            self._host.fault_run(run, "relays_silent")
         for shard in sorted(shards):
             self._repeat_until_ns[shard] = self._timeline.now_ns + _REPETITION_NS
             self._sessions[shard].cancel_heralds()

@@ -1,6 +1,7 @@
 """What a worker provides to its controller and its executor."""
 
 from collections.abc import Callable
+from typing import Literal
 
 import msgspec
 
@@ -16,6 +17,17 @@ from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS
 from qlease.protocol.node import Environment
 from qlease.protocol.reports import Lease, RunPlan, format_pair_id
+
+FaultCause = Literal[
+    "late_step",
+    "lease_expired",
+    "peer_restart",
+    "backbone_silent",
+    "relays_silent",
+    "attempt_limit",
+    "invalid_plan",
+    "shutdown",
+]
 
 
 class Run:
@@ -61,7 +73,7 @@ class DeviceHost:
         clocks: tuple[Timeline, NetworkClock],
         relay: RelayClient,
         trace: Callable[[bytes], None] | None,
-        fault_run: Callable[[Run], None],
+        fault_run: Callable[[Run, FaultCause], None],
     ) -> None:
         self.layout = layout
         self.testbed = testbed

@@ -51,7 +51,7 @@ class LoadQueue:
                         self.remove_run(run)
                 except PlanError as error:
                     logger.error("the plan of program %s is invalid: %s", host.runs[run].program_id, error)
-                    host.fault_run(host.runs[run])
+                    host.fault_run(host.runs[run], "invalid_plan")
                 host.events.read_clock()
                 if host.timeline.now_ns >= end_ns:
                     return

@@ -4,6 +4,7 @@ A worker has a channel to its parent in `Layout.parent_workers`, to each of its 
 """
 
 import logging
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
@@ -12,7 +13,7 @@ import msgspec
 from qlease.devices.channel import Channel
 from qlease.devices.clock import NetworkClock
 from qlease.devices.herald_copier import HeraldCopier
-from qlease.devices.host import DeviceHost, Run
+from qlease.devices.host import DeviceHost, FaultCause, Run
 from qlease.devices.kernel.compilation import compile_kernels
 from qlease.devices.kernel.plan_check import has_known_processors
 from qlease.devices.kernel.scheduler import Scheduler
@@ -99,6 +100,7 @@ class Worker:
         self._processor_delays_ns = {index: testbed.processors[index].one_way_delay_ns for index in served}
         self._timer_due_ns = self._window_start_ns = self._paced_ns = timeline.now_ns
         self._turn_start_ns: int | None = None
+        self._fault_counts = Counter[str]()
         self._faulted_sessions: dict[ShardSession, None] = {}
         self._is_idle = True
         self._lag_ns = self._busy_ns = self._window_busy_ns = 0
@@ -195,6 +197,9 @@ class Worker:
                 *(self._processor.loads if self._processor else ()),
             ],
             relay_loss_count=self._relay.losses.count_losses(),
+            fault_counts=dict(self._fault_counts),
+            paused_ns=scheduler.pause_ns if scheduler else 0,
+            held_ns=self._controller.get_held_ns() if self._controller else 0,
         )
 
     def begin_shutdown(self) -> None:
@@ -202,7 +207,7 @@ class Worker:
         self._clock.read_clock()
         self._shutdown_runs = list(self._host.runs.values())
         for run in self._shutdown_runs:
-            self._fault_run(run)
+            self._fault_run(run, "shutdown")
 
     def is_drained(self) -> bool:
         """Return whether the shards have listed every herald, and revoked the runs that `begin_shutdown` stopped."""
@@ -327,7 +332,7 @@ class Worker:
         session.missing_runs.remove(plan.run)
         if not has_known_processors(host.testbed, plan):
             logger.error("the plan of program %s names a processor that does not exist", plan.program_id)
-            self._request_rollback(session, plan.run)
+            self._request_rollback(session, plan.run, "invalid_plan")
             return
         if self._layout.protocol_version < RELEASE_0_8_VERSION:
             # An executor of release 0.7.0 accepts no pair that is older than the devices' lifetime.
@@ -342,12 +347,13 @@ class Worker:
         for action in host.deferred.pop(plan.run, ()):
             action()
 
-    def _fault_run(self, run: Run) -> None:
+    def _fault_run(self, run: Run, cause: FaultCause) -> None:
         if run.is_active:
             self._stop_run(run)
-            self._request_rollback(run.session, run.number)
+            self._request_rollback(run.session, run.number, cause)
 
-    def _request_rollback(self, session: ShardSession, run: int) -> None:
+    def _request_rollback(self, session: ShardSession, run: int, cause: FaultCause) -> None:
+        self._fault_counts[cause] += 1
         session.report.faulted_runs.append(run)
         self._faulted_sessions[session] = None
 

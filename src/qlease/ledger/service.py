@@ -619,7 +619,7 @@ class LedgerService(ReplicatedService):
             leader=self.environment.name,
             revision=state.record.revision,
             time_ns=now_ns,
-            programs=self.queries.list_progress(),
+            programs=self.queries.list_progress(self._leases.list_busy_runs() if self._leases else ()),
             workers={},
             silent_workers=self._leases.list_silent_workers() if self._leases else [],
             counters=state.count_events(),

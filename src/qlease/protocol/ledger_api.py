@@ -385,6 +385,7 @@ class ProgramProgress(msgspec.Struct, frozen=True, array_like=True):
 
     `deferred_ns` is for how long its shard has deferred its run. `remaining_path_fraction` is the share of its
     critical path that is not committed, and `path_ns` that path's nominal duration. Both are 0 without a deadline.
+    `is_busy` is set while its run is among a worker's `WorkerStatus.busy_runs`.
     """
 
     program_id: str
@@ -397,6 +398,7 @@ class ProgramProgress(msgspec.Struct, frozen=True, array_like=True):
     deferred_ns: int = 0
     remaining_path_fraction: float = 0.0
     path_ns: int = 0
+    is_busy: bool = False
 
 
 class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
@@ -406,8 +408,10 @@ class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
     `unreachable_workers` are neighbors that it has not heard from, and itself if no relay answers it.
     `link_herald_counts` and `occupied_slots` are keyed by device index. Bucket i of `added_latency_counts` counts
     corrections whose latency exceeded the declared path delay by at most `LATENCY_BUCKETS_MS[i]`.
-    `peer_round_trips_ns` is keyed by neighboring worker. `busy_runs` wait for a local operation or a `StartGate`.
-    `relay_loss_count` is how often a ping has recently been lost on its best path to a relay.
+    `peer_round_trips_ns` is keyed by neighboring worker. `busy_runs` wait for a local operation, for their plan to
+    load or for a `StartGate`. `relay_loss_count` is how often a ping has recently been lost on its best path to a
+    relay. `fault_counts` counts the rollbacks that it has requested, by cause. `paused_ns` is for how long its
+    controller has paused the links, and `held_ns` the sum of the times for which its `StartGate` has held runs.
     """
 
     incarnation: int
@@ -425,6 +429,9 @@ class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
     added_latency_sum_ns: int = 0
     busy_runs: list[int] = []
     relay_loss_count: int = 0
+    fault_counts: dict[str, int] = {}
+    paused_ns: int = 0
+    held_ns: int = 0
 
 
 LATENCY_BUCKETS_MS = (0.25, 0.5, 0.75, 1, 1.5, 2, 2.5, 3, 4, 5, 7.5, 10, 15, 25, 50, float("inf"))
@@ -451,7 +458,8 @@ class ShardStatus(msgspec.Struct, frozen=True):
     `counters` are replicated and cumulative: `operations`, `remote_operations`, `reservations`, `rollbacks`,
     `pairs_heralded`, `pairs_consumed`, `pairs_expired`, `pairs_discarded`, `programs_completed`, `programs_failed`,
     `programs_cancelled`, `deadlines_met`, `deadlines_missed`. `stored_bytes`, `stored_programs` and
-    `stored_remote_operations` cover the closed programs. `workers` covers the workers that its programs use.
+    `stored_remote_operations` cover the closed programs. From protocol version 10, `rollbacks_CAUSE` divides
+    `rollbacks` by cause. `workers` covers the workers that its programs use.
     `commit_latency_ns` is a moving average of `last_commit_latency_ns`, the duration of the last read barrier.
     `finished_ids` are the programs that have finished and are not closed yet, which takes at least 2 s.
     """

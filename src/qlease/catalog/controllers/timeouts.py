@@ -63,13 +63,13 @@ class TimeoutMonitor:
                 self._check_progress(program, elapsed_s)
 
     def _check_progress(self, program: ScheduledProgram, elapsed_s: float) -> None:
-        """A move or a deferral stops the clock and does not reset it, so a program that moves often also ends.
+        """A move, a deferral or a busy run stops the clock without resetting it, so a program that moves often ends.
 
         A preemption resets it, because the work that it discards says nothing about the program or its devices.
         """
         shard = self._get_shard(program.id)
         progress, stall = shard.programs.get(program.id), self._stalls.get(program)
-        if progress is None or progress.deferred_ns:
+        if progress is None or progress.deferred_ns or progress.is_busy:
             return
         count = progress.acknowledged_operation_count
         is_stalled = stall is not None and stall[:2] == (count, program.preemption_count) and shard.is_reachable

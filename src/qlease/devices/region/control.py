@@ -81,6 +81,10 @@ class Controller(Generic[SchedulerT]):
         """Return the runs that are right to have no new result."""
         return [*self.scheduler.list_busy_runs(self._events.real_ns), *self._held_runs, *self._loads]
 
+    def get_held_ns(self) -> int:
+        """Return the sum of the times for which runs have been held."""
+        return self._gate.held_ns if self._gate else 0
+
     def take_load(self) -> tuple[int, int]:
         """Return the number of heralds since the last call, and for how long the testbed has paused."""
         load, self._herald_count, self._pause_ns = (self._herald_count, self._pause_ns), 0, 0
@@ -124,7 +128,7 @@ class Controller(Generic[SchedulerT]):
                 self.scheduler.stop_run(number)
                 self._held_runs.pop(number, None)
             else:
-                self._host.fault_run(self._host.runs[number])
+                self._host.fault_run(self._host.runs[number], "peer_restart")
 
     def run_timers(self) -> None:
         """The worker calls this periodically."""
@@ -159,7 +163,7 @@ class Controller(Generic[SchedulerT]):
         for session in host.sessions.values():
             if not self._is_leased(session.expires_ns):
                 for number in sorted(session.leased_runs & self._started):
-                    host.fault_run(host.runs[number])
+                    host.fault_run(host.runs[number], "lease_expired")
         backlog_ns = max(self.backlog.drained_ns - events.real_ns, 0)
         earliest_ns = events.real_ns + self._pacing.pause_lead_ns + BACKLOG_WAIT_COUNT * backlog_ns
         horizon_ns = self._get_horizon_ns()
@@ -178,7 +182,7 @@ class Controller(Generic[SchedulerT]):
             tracing.trace_slots(host, schedule.slots)
         self._send_schedule(schedule)
         for number in self.scheduler.take_faulted_runs():
-            host.fault_run(host.runs[number])
+            host.fault_run(host.runs[number], "attempt_limit")
 
     def _get_turn_due_ns(self) -> int:
         """Return when the horizon is one tick beyond the next event, and beyond the waits for the backlog."""

@@ -7,7 +7,7 @@ from typing import Final
 
 import numpy as np
 
-from qlease.devices.host import DeviceHost, Run
+from qlease.devices.host import DeviceHost, FaultCause, Run
 from qlease.devices.kernel import tables
 from qlease.devices.kernel.scheduler import Schedule
 from qlease.devices.kernel.sharing import RegionScheduler
@@ -91,7 +91,7 @@ class RegionalController(Controller[RegionScheduler]):
     def handle_restart(self, worker: int) -> None:
         super().handle_restart(worker)
         if worker == self._backbone:
-            self._fault_lent_runs()
+            self._fault_lent_runs("peer_restart")
             self._set_listed_runs(set())
             self.scheduler.clear_periods(self._announced_ns)
             self._shares, testbed = {}, self._host.testbed
@@ -124,7 +124,7 @@ class RegionalController(Controller[RegionScheduler]):
         if not self._is_waiting_for_backbone() or self._announced_ns >= real_ns + self._pacing.pause_lead_ns:
             self._unblocked_ns = real_ns
         elif real_ns - self._unblocked_ns > testbed.scale_host_duration(BACKBONE_TIMEOUT_NS):
-            self._fault_lent_runs()
+            self._fault_lent_runs("backbone_silent")
         for processor in [processor for processor, time_ns in self._return_times_ns.items() if time_ns <= real_ns]:
             del self._return_times_ns[processor]
             self._set_backbone_slots(processor, 0)
@@ -185,9 +185,9 @@ class RegionalController(Controller[RegionScheduler]):
         self.scheduler.skip_idle_time(self._events.real_ns + self._pacing.pause_lead_ns)
         self.scheduler.set_backbone_slots(processor, slot_count)
 
-    def _fault_lent_runs(self) -> None:
+    def _fault_lent_runs(self, cause: FaultCause) -> None:
         for number in sorted(self._lent_runs):
-            self._host.fault_run(self._host.runs[number])
+            self._host.fault_run(self._host.runs[number], cause)
 
     def _update_needed_shares(self, elapsed_ns: int) -> None:
         used_ns, has_orders = self.scheduler.measure_link_use()

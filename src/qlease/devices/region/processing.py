@@ -191,7 +191,7 @@ class StepProcessor:
             # The next epoch gets more real time, even if the cause is not measured.
             self._host.pacing.record_stall(MAX_LEAD_STALL_NS)
         for number in numbers:
-            self._host.fault_run(self._host.runs[number])
+            self._host.fault_run(self._host.runs[number], "late_step")
         return bool(numbers)
 
     def _send_messages(self, messages: Records) -> None:

@@ -28,13 +28,14 @@ class StartGate:
     """`held_runs` are ready, and wait for the number of started runs to fall below `run_limit`.
 
     Those with the least delay allowance start first. Each window also starts the oldest, so that none starves.
+    `held_ns` sums the time for which each run was held.
     """
 
     def __init__(self, now_ns: int) -> None:
         self.run_limit = float(INITIAL_RUN_LIMIT)
         self.held_runs: dict[int, Run] = {}
-        self.busy_ns = self.pause_ns = 0
-        self._window_start_ns = now_ns
+        self.busy_ns = self.pause_ns = self.held_ns = 0
+        self._window_start_ns = self._checked_ns = now_ns
 
     def try_hold(self, run: Run, plan: RunPlan, started_count: int) -> bool:
         is_exempt = plan.has_deadline or plan.operation_count * plan.executions <= MAX_EXEMPT_OPERATION_COUNT
@@ -44,7 +45,8 @@ class StartGate:
 
     def release_runs(self, started_count: int, now_ns: int) -> list[int]:
         """Update the limit if a window has ended, and return the held runs that start now."""
-        numbers = []
+        self.held_ns += len(self.held_runs) * (now_ns - self._checked_ns)
+        numbers, self._checked_ns = [], now_ns
         if (elapsed_ns := now_ns - self._window_start_ns) >= WINDOW_NS:
             self._update_limit(started_count, self.busy_ns / elapsed_ns, self.pause_ns / elapsed_ns)
             self._window_start_ns, self.busy_ns, self.pause_ns = now_ns, 0, 0

@@ -142,6 +142,17 @@ def _collect_resources(status: ClusterStatus) -> Iterator[Metric]:
     yield _build_gauge("worker_lag_seconds", "Recent mean lateness of events.", "worker", lags)
     busy_fractions = {str(worker.index): worker.busy_fraction for worker in status.workers}
     yield _build_gauge("worker_busy_ratio", "Recent share of time spent on events.", "worker", busy_fractions)
+    paused_s = {str(worker.index): worker.paused_s for worker in status.workers if worker.paused_s}
+    yield _build_counter("links_paused_seconds", "Time for which a controller paused its links.", "worker", paused_s)
+    held_s = {str(worker.index): worker.held_s for worker in status.workers if worker.held_s}
+    yield _build_counter("runs_held_seconds", "Summed time for which the backbone held runs.", "worker", held_s)
+    faults = CounterMetricFamily(
+        "qlease_worker_faults", "Rollbacks that a worker requested.", labels=["worker", "cause"]
+    )
+    for worker in status.workers:
+        for cause, count in worker.fault_counts.items():
+            faults.add_metric([str(worker.index), cause], count)
+    yield faults
 
 
 def _build_gauge(name: str, description: str, label: str, values: Mapping[str, float]) -> Metric:

@@ -136,6 +136,10 @@ class LeaseService:
             and worker not in omitted_workers
         }
 
+    def list_busy_runs(self) -> set[int]:
+        """Return the runs that are right to have no new result, by the last status of one of their workers."""
+        return {run for status in self.list_statuses(frozenset()).values() for run in status.busy_runs}
+
     def list_silent_workers(self) -> list[int]:
         """Return the workers that send nothing or no reports, and those that no grant reaches."""
         return self._list_lagging_workers(max(self._lease_duration_ns, self._sweep_timeout_ns))
@@ -321,7 +325,7 @@ class LeaseService:
             self._stall_check_ns = now_ns + STALL_CHECK_INTERVAL_NS
             self._update_pacing()
             live_programs, now_us = state.live_runs.values(), state.record.time_us
-            busy_runs = {run for status in self.list_statuses(frozenset()).values() for run in status.busy_runs}
+            busy_runs = self.list_busy_runs()
             if runs := self._stall_guard.list_waiting_runs(live_programs, busy_runs, now_us, state.stall_timeout_us):
                 self._replica.propose(encode_command(PostponeStall(runs)))
 

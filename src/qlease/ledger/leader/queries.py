@@ -1,7 +1,7 @@
 """Reads of a shard's programs, whether they are in memory, closed or archived."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 import msgspec
 from msgspec.structs import replace
@@ -110,7 +110,7 @@ class LedgerQueries:
         age_s = (log_time_ns / 1e3 - program.record.submitted_us) / 1e6
         return ProgramDemand(program.record.user, program.compiled.demand, age_s)
 
-    def list_progress(self) -> list[ProgramProgress]:
+    def list_progress(self, busy_runs: Container[int | None]) -> list[ProgramProgress]:
         """Return the progress of every unfinished program."""
         state = self._state
         return [
@@ -127,6 +127,7 @@ class LedgerQueries:
                 program.compiled.executions * program.progress.get_path_ns(0)
                 if program.compiled.demand.deadline_s
                 else 0,
+                record.run in busy_runs,
             )
             for program in state.programs.values()
             if (record := program.record).finished_us is None

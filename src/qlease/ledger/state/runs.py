@@ -12,6 +12,7 @@ and a later sweep starts it.
 import functools
 import math
 from collections import Counter
+from typing import Literal
 
 from qlease.ledger.finality import REPORT_TIMEOUT_NS
 from qlease.ledger.state.joining import CommitOrder, ReportJoiner
@@ -42,6 +43,8 @@ RESTART_DELAY_DIVISOR = 3
 MAX_EXEMPT_OPERATION_COUNT = 256
 # Releases up to 0.5.0 logged larger values, whose sum with a lifetime and a timestamp overflows int64.
 _MAX_REPORT_TIMEOUT_US = 2**62
+
+RollbackCause = Literal["fault", "worker_change", "late_report", "overdue_attempt", "stall", "move", "map_change"]
 
 
 class RunController:
@@ -77,6 +80,10 @@ class RunController:
     def next_run(self) -> int:
         return self._record.run_count * self._layout.shard_count + self._shard
 
+    @property
+    def _is_release_0_8(self) -> bool:
+        return self._layouts.get_device_view().layout.protocol_version >= RELEASE_0_8_VERSION
+
     def get_incarnation(self, worker: int) -> int:
         return self._record.workers[worker].incarnation if worker in self._record.workers else 0
 
@@ -99,7 +106,7 @@ class RunController:
         for worker in record.workers.values():
             worker.incarnation = 0
         for program in self._registry.programs.values():
-            self._roll_back(program, should_defer=True)
+            self._roll_back(program, "map_change", should_defer=True)
             program.set_devices(*self._layouts.get_view(program.record.testbed_version))
             self._start_run(program)
 
@@ -139,20 +146,21 @@ class RunController:
         faulted_runs = self._record.joining.faulted_runs
         for run in faulted_runs:
             if run in self._live_runs:
-                self._roll_back(self._live_runs[run])
+                self._roll_back(self._live_runs[run], "fault")
         faulted_runs.clear()
 
     def place_program(self, program: Program, command: PlaceProgram) -> None:
         """Under protocol version 9, it is the leader that fails a program whose placement does not fit."""
         record = program.record
         if program.is_executing and command.version > record.placement_version:
-            is_checked = self._layouts.get_device_view().layout.protocol_version >= RELEASE_0_8_VERSION
-            if is_checked and (defect := describe_placement_defect(program.compiled.demand, command.placement)):
+            if self._is_release_0_8 and (
+                defect := describe_placement_defect(program.compiled.demand, command.placement)
+            ):
                 self.finish_program(program, "failed", format_placement_error(defect))
                 return
             record.placement_version, record.delay_allowance_ns = command.version, command.delay_allowance_ns
             if command.placement != record.placement:
-                record.rollback_count += record.run is not None
+                self._count_rollback(program, "move")
                 self._end_run(program)
                 program.set_placement(command.placement, self._record.time_us)
                 self._start_run(program)
@@ -180,9 +188,11 @@ class RunController:
         page_budget = 2 * MAX_PAGED_PROGRAMS_PER_SWEEP if self._layouts.has_controller else math.inf
         for program in self._registry.programs.values():
             if worker in program.workers:
-                program.record.rollback_count -= self._layouts.has_controller and program.is_resuming
+                is_counted = self._layouts.has_controller and program.is_resuming
                 needs_budget = bool(program.record.history.results) and not _is_exempt(program)
-                self._roll_back(program, should_defer=needs_budget and not page_budget)
+                self._roll_back(
+                    program, None if is_counted else "worker_change", should_defer=needs_budget and not page_budget
+                )
                 page_budget -= needs_budget and program.record.run is not None
 
     def _set_timeouts(self) -> None:
@@ -250,8 +260,17 @@ class RunController:
             self._changed_workers.update(program.workers)
             program.end_run(self._record.time_us, keeps_results)
 
-    def _roll_back(self, program: Program, should_defer: bool = False) -> None:
-        program.record.rollback_count += program.record.run is not None
+    def _count_rollback(self, program: Program, cause: RollbackCause) -> None:
+        if program.record.run is not None:
+            program.record.rollback_count += 1
+            if self._is_release_0_8:
+                counters, name = self._record.counters, f"rollbacks_{cause}"
+                counters[name] = counters.get(name, 0) + 1
+
+    def _roll_back(self, program: Program, cause: RollbackCause | None, should_defer: bool = False) -> None:
+        """`cause` is None if the previous rollback of `program` has counted this one too."""
+        if cause is not None:
+            self._count_rollback(program, cause)
         self._end_run(program, keeps_results=self._layouts.has_controller)
         if not should_defer:
             self._start_run(program)
@@ -293,7 +312,8 @@ class RunController:
                 is_stalled = now_us - record.progress_us > self.stall_timeout_us << record.stall_count
                 record.stall_count += is_stalled
                 if run in used_runs or is_stalled or is_late:
-                    self._roll_back(program, should_defer=is_format4)
+                    cause: RollbackCause = "late_report" if is_late else "stall" if is_stalled else "overdue_attempt"
+                    self._roll_back(program, cause, should_defer=is_format4)
                 elif not program.is_fully_leased and program.extend_lease(
                     self._compute_window(program, user_run_counts)
                 ):
