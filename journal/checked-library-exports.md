@@ -36,6 +36,6 @@ PennyLane would diagonalize `Z0 Z1 + Z1 Z2` by a three-qubit matrix, whose remot
 **Wrong guesses.**
 
 - That a library's simulator is always the authority. pytket 2.18 ignores the implicit swaps of a nested `CircBox`, although the box's own matrix and `DecomposeBoxes` have them. So
-  a box that a circuit defines is never replaced by its simulated matrix. In one of about 1,000 random tapes, `default.qubit` gave a variance of 1.37 for a sum of Pauli words whose matrix gives 1.97.
+  a box that a circuit defines is never replaced by its simulated matrix. In one of about 700 random tapes, `default.qubit` gave a variance of 1.37 for a sum of Pauli words whose matrix gives 1.97.
 - That substituting the user's own symbol objects would do. With `real=True`, Cirq raises while it extracts a controlled phase. The assumptions are now dropped first.
 - That pytket's words could always have 64 bits. Five of 30 random circuits then exceeded the limits on conditions. Each operand now has only the bits that reach the target.

@@ -14,7 +14,7 @@ Found by three models, which tested as a researcher, against outside sources, an
 **Fix.** [Each gate is compared with its library's matrix](../checked-library-exports.md). Expressions are printed from their trees, so no name of the user reaches the text.
 pytket's classical operations get explicit widths. PennyLane's measurements are grouped by the gates before each wire that they read.
 
-**Cost.** Exporting a composite gate takes 1.7 to 20 times as long, at most about 5 ms each. pytket's `ZZMax` is always one `cz`, and its `TK2` three `cx`.
+**Cost.** Exporting a composite gate takes 1.7 to 20 times as long: 0.7 to 4.4 ms per gate in the measured circuits of small gates. pytket's `ZZMax` is always one `cz`, and its `TK2` three `cx`.
 A symbolic `ZZPhase` no longer rebases the whole circuit.
 
-**Tests.** The three `test_*_differential.py` files in `tests/client/libraries`. With ten times their seeds, they found one more failure, a PennyLane decomposition that raises.
+**Tests.** The three `test_*_differential.py` files in `tests/client/libraries`. With nine times as many other seeds, 8 of 2,358 cases failed: six for a PennyLane decomposition that raises, which is fixed, one for a power whose matrix in PennyLane is not unitary, which is refused, and one for a wrong variance of `default.qubit`.
