@@ -255,6 +255,24 @@ def test_fidelity_does_not_depend_on_shots(fields):
     assert_means_match([status.estimated_fidelity for status in singles], repeated.estimated_fidelity)
 
 
+def test_placement_does_not_depend_on_shots():
+    cluster, options = VirtualCluster("small", seed=1), {"partition": (0, 6) * 4, "pinned": True}
+    records = [cluster.submit(GHZ, shots=shots, **options).fetch_record() for shots in (1, 4096)]
+    single, repeated = ({tuple(route) for route in record.results["route"].dropna()} for record in records)
+    assert records[1].status.executions > 10
+    assert single == repeated
+
+
+def test_programs_side_by_side_keep_single_hops():
+    """Each part needs half of a processor, so the later programs of the batch find no free ring."""
+    gates = "cx q[0], q[1]; cx q[1], q[2]; cx q[2], q[3]; cx q[3], q[0];" * 2
+    source = f'OPENQASM 3; include "stdgates.inc"; input float t; qubit[8] q; ry(t) q[0]; {gates} bit c = measure q[0];'
+    cluster = VirtualCluster(TestbedSpec(data_qubits=3), seed=1)
+    programs = cluster.submit_batch(source, {"t": [0.3] * 200}, partition=(0, 1, 2, 3) * 2, shots=1).result().programs
+    assert len(programs) > 16
+    assert all(program.consumed_pair_count == program.remote_operation_count for program in programs)
+
+
 def test_fidelity_does_not_depend_on_the_points_of_a_batch():
     cluster, options = VirtualCluster(LINE, seed=1), {"partition": (0, 3) * 4, "pinned": True, "shots": 1}
     singles = [cluster.submit_batch(SWEPT_GHZ, {"theta": [0.0]}, **options).result() for _ in range(40)]

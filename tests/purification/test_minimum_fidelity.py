@@ -120,6 +120,13 @@ def test_stated_fidelity_is_the_highest_minimum_that_is_admitted(hop_count, fiel
         plan_minimum(stated + 0.0001)
 
 
+def test_stated_fidelity_is_that_of_the_worst_edge():
+    cluster = start_cluster(build_line(4, memory_coherence_ms=100))
+    submission = Submission("qreg q[3]; cx q[0], q[1]; cx q[1], q[2];", (0, 1, 4), pinned=True, purification_rounds=0)
+    message = get_refusal(cluster, replace(submission, min_pair_fidelity=1)).message
+    run_submission(cluster, replace(submission, min_pair_fidelity=float(re.search(r"at most (\S+)", message)[1])))
+
+
 @pytest.mark.parametrize(("fidelity", "hop_count"), [(0.9, 1), (0.97, 1), (1, 1), (1, 3)])
 def test_minimum_equal_to_the_fidelity_without_decay_needs_no_purification(fidelity, hop_count):
     cluster = start_cluster(build_line(hop_count, initial_fidelity=fidelity, memory_coherence_ms=1e12))

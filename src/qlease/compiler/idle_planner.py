@@ -8,6 +8,7 @@ from qlease.compiler.context import CompileContext
 from qlease.compiler.idle_routes import IdleRoutes
 from qlease.model.errors import InvalidInputError, ProgramRefusedError
 from qlease.model.program import Demand
+from qlease.model.steps import run_steps
 from qlease.model.testbed import Testbed
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import IntArray, Network
@@ -63,11 +64,7 @@ class IdlePlanner:
 
     def _plan_routes(self, network: Network, demand: Demand, affinity: IntArray | None) -> list[tuple[Route, ...]]:
         steps = plan_program(self._policy, network, demand, Load(network), network.data_qubits, affinity)
-        try:
-            while True:
-                next(steps)
-        except StopIteration as stop:
-            return [tuple(dict.fromkeys(routes)) for routes in stop.value.placement.routes]
+        return [tuple(dict.fromkeys(routes)) for routes in run_steps(steps).placement.routes]
 
 
 @functools.lru_cache(maxsize=4)

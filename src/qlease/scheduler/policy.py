@@ -17,6 +17,7 @@ from qlease.scheduler.placement.routing import LoadAwareRouter
 class PlacementRequest:
     """One program to place, and the state of the testbed. Policies must not modify it.
 
+    With default executions, `demand` is that of one, so that the placement depends on neither shots nor points.
     `utilization` is the running programs' planned load on each resource of `network`; its first
     `network.link_count` values are the links'. `free_data_qubits` is -1 for a processor that is out of service.
     `contention` is the queueing model's solution for the running programs. `affinity_hop_counts` is each processor's

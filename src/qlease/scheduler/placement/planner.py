@@ -12,6 +12,7 @@ import numpy as np
 
 from qlease.model.errors import InvalidInputError, ProgramRefusedError
 from qlease.model.program import Demand, Placement
+from qlease.model.repetition import extract_repetition
 from qlease.model.steps import Steps
 from qlease.model.swapping import Swapping, check_swapping_options
 from qlease.scheduler.performance.footprint import Footprint, FootprintBuilder
@@ -33,6 +34,8 @@ _MAX_CHEAP_EDGE_COUNT = 64
 # Further placements after one without a usable route, of a program that is cheap to plan and of one that is costly.
 _MAX_RETRY_COUNT = 24
 _MAX_COSTLY_RETRY_COUNT = 2
+# A refusal of a minimum fidelity describes the worst of this many edges, those with the most hops.
+_MAX_COMPARED_EDGE_COUNT = 32
 
 _logger = logging.getLogger(__name__)
 
@@ -43,11 +46,12 @@ class Plan(NamedTuple):
 
 
 class _UnusableRouteError(ProgramRefusedError):
-    """No usable route joins the two processors of `pair`."""
+    """No usable route joins the two processors of `pair`. `processors` has those of all parts."""
 
     def __init__(self, message: str, pair: tuple[int, int]) -> None:
         super().__init__(message)
         self.pair = pair
+        self.processors: tuple[int, ...] = ()
 
 
 def load_policy(name: str) -> PlacementPolicy:
@@ -105,9 +109,15 @@ def _plan_in_network(
     free = free_data_qubits if network.is_complete else np.where(network.is_processor_available, free_data_qubits, -1)
     if shortage := describe_qubit_shortage(demand, free):
         raise ProgramRefusedError(shortage)
-    request = PlacementRequest(demand, network, load.utilization, free, load.estimate_contention(), affinity_hop_counts)
+    contention = load.estimate_contention()
+    request = PlacementRequest(
+        extract_repetition(demand), network, load.utilization, free, contention, affinity_hop_counts
+    )
     try:
-        return (yield from _search_placements(policy, request))
+        plan = yield from _search_placements(policy, request, demand)
+        if _has_unexpected_hops(plan) and (load.utilization.any() or (free != network.available_qubits).any()):
+            raise ProgramRefusedError("no free processors are neighbors on every edge of the program")
+        return plan
     except ProgramRefusedError:
         if demand.pinned_processors is not None or not load.utilization.any():
             raise
@@ -140,24 +150,53 @@ def has_usable_routes(network: Network, demand: Demand, placement: Placement) ->
     )
 
 
-def _search_placements(policy: PlacementPolicy, request: PlacementRequest) -> Steps[Plan]:
-    """Apply `policy` until its choice has usable routes. Each refusal corrects the policy's estimate of that."""
-    messages = []
-    for _ in range(1 + (_MAX_COSTLY_RETRY_COUNT if is_costly_to_plan(request.demand) else _MAX_RETRY_COUNT)):
+def _has_unexpected_hops(plan: Plan) -> bool:
+    """Return whether `plan` stores pairs, although its executions lack barriers because an idle testbed would not."""
+    demand = plan.footprint.demand
+    is_restricted = demand.repetition_count and not demand.barrier_ns and demand.pinned_processors is None
+    return bool(is_restricted and plan.footprint.makes_bookings)
+
+
+def _search_placements(policy: PlacementPolicy, request: PlacementRequest, demand: Demand) -> Steps[Plan]:
+    """Apply `policy` until its choice has usable routes. Each refusal corrects the policy's estimate of that.
+
+    `request` may have a single execution of `demand`.
+    """
+    errors = []
+    for _ in range(1 + (_MAX_COSTLY_RETRY_COUNT if is_costly_to_plan(demand) else _MAX_RETRY_COUNT)):
         try:
-            return (yield from _apply_policy(policy, request))
+            return (yield from _apply_policy(policy, request, demand))
         except _UnusableRouteError as error:
-            messages.append(error.message)
-            if request.demand.pinned_processors is not None or error.pair in request.unusable_pairs:
+            errors.append(error)
+            if demand.pinned_processors is not None or error.pair in request.unusable_pairs:
                 break
             request = dataclasses.replace(request, unusable_pairs=request.unusable_pairs | {error.pair})
         yield
-    raise ProgramRefusedError(messages[0])
+    if demand.options.min_pair_fidelity and len(demand.edges) > 1:
+        yield from _check_worst_edge(request, errors[0].processors)
+    raise ProgramRefusedError(errors[0].message)
 
 
-def _apply_policy(policy: PlacementPolicy, request: PlacementRequest) -> Steps[Plan]:
+def _check_worst_edge(request: PlacementRequest, processors: tuple[int, ...]) -> Steps[None]:
+    """Raise the refusal of the edge that reaches the lowest fidelity, so that the value in it suits every edge."""
+    network, swapping, rows = request.network, request.swapping, []
+    ends = [(processors[first], processors[second]) for first, second, _ in request.demand.edges]
+    ends.sort(key=lambda pair: -network.get_hop_counts(pair[1])[pair[0]])
+    for source, destination in ends[:_MAX_COMPARED_EDGE_COUNT]:
+        yield
+        route = find_static_route(network, source, destination, swapping)
+        if route is None or not network.model.get_profile(route, swapping).is_usable:
+            rows.append((network.model.compute_max_fidelity(route, swapping) if route else 0.0, source, destination))
+    if rows:
+        try:
+            _find_usable_route(network, *min(rows)[1:], swapping)
+        except _UnusableRouteError as error:
+            raise ProgramRefusedError(error.message) from None
+
+
+def _apply_policy(policy: PlacementPolicy, request: PlacementRequest, demand: Demand) -> Steps[Plan]:
     try:
-        return (yield from _build_plan(policy, request))
+        return (yield from _build_plan(policy, request, demand))
     except ProgramRefusedError:
         raise
     except Exception as error:
@@ -166,8 +205,7 @@ def _apply_policy(policy: PlacementPolicy, request: PlacementRequest) -> Steps[P
         raise ProgramRefusedError(f"placement policy {type(policy).__name__} failed: {error!r}") from error
 
 
-def _build_plan(policy: PlacementPolicy, request: PlacementRequest) -> Steps[Plan]:
-    demand = request.demand
+def _build_plan(policy: PlacementPolicy, request: PlacementRequest, demand: Demand) -> Steps[Plan]:
     if demand.pinned_processors is None and is_costly_to_plan(demand):
         yield from policy.prepare_search(request)
     processors = demand.pinned_processors or _choose_processors(policy, request)
@@ -180,9 +218,13 @@ def _build_plan(policy: PlacementPolicy, request: PlacementRequest) -> Steps[Pla
     neighbors = request.network.neighbors
     ranks = [(processors[second] not in neighbors[processors[first]], -count) for first, second, count in demand.edges]
     for index in sorted(range(len(ranks)), key=ranks.__getitem__):
-        first, second, operation_count = demand.edges[index]
-        routes[index] = _choose_routes(policy, request, processors[first], processors[second], operation_count)
-        builder.add_edge(routes[index], operation_count)
+        first, second, operation_count = request.demand.edges[index]
+        try:
+            routes[index] = _choose_routes(policy, request, processors[first], processors[second], operation_count)
+        except _UnusableRouteError as error:
+            error.processors = processors
+            raise
+        builder.add_edge(routes[index], demand.edges[index][2])
         hop_count += sum(map(len, routes[index]))
         # A route of a program with `pair_noise` may need a sample of attempts.
         if hop_count > _HOPS_PER_STEP or demand.pair_noise:
