@@ -145,7 +145,7 @@ class ProgramTable:
         assert self.active_counts == Counter(program.user for program in programs)
         assert self.crossing_count == sum(p.plan.footprint.spans_regions for p in self._running.values() if p.plan)
         assert self.running_counts == Counter(program.user for program in self._running.values())
-        batch_ids = (program.demand.sequential_batch_id for program in self._running.values())
+        batch_ids = [program.demand.sequential_batch_id for program in self._running.values()]
         assert self.running_batch_counts == Counter(filter(None, batch_ids))
         assert all(p in p.sequence and p.sequence[0].sequence is p.sequence for p in programs if p.sequence)
         for program in self._running.values():
