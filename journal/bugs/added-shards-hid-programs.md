@@ -18,6 +18,7 @@ A key that 0.7.0 has created in two shards is served from the older one, as befo
 
 **Cost.** Only once shards were added. A gateway's first request for an ID takes one more round trip if a former owner stores it. The first attempt with a client's key takes one for each former owner,
 and gets 429 while one of them is unreachable, upon which the Python client changes the key.
+After a change from one shard to three, on a loaded machine, the median submission took 27.7 ms with a key and 26.1 ms without one, which skips the former owners (200 each, alternating).
 
 **Tests.** `tests/gateway/test_owners.py` runs the gateway's routing against a model of seals, refusals, their expiry, retries, maps and caches. `tests/ledger/test_ownership.py` compares a real shard with that model
 for each kind of record. `tests/migrations/test_hidden_programs.py` starts a data directory in which 0.7.0 has hidden four of six programs.

@@ -16,6 +16,7 @@ Not changed: the sampler, the scheduler and the devices compute a value once, an
 
 **Cost.** A fidelity differs from that of 0.7.0 by at most 2.2e-16: for 5.3% of the arguments with AVX-512, and 0.045% without. Of the fixtures' 3,199 fidelities, 124 differ, each by one unit in the last place.
 The rounded logarithm of 50,000 random pages never differed. On one core of a shared machine, the powers of a page of 4,096 remote operations take 79 µs instead of 25, and those of 10 take 13 µs instead of 1.
+Formatting a page of 4,098 results, of which 1,474 are remote, took 14.9 to 16.4 ms before and 16.0 ms after, in three alternating runs.
 The sum of a page's logarithms takes 28 µs instead of 10. Building the table adds 7 ms to each process's start.
 
 **Test.** `tests/model/test_portable_math.py` compares a digest of 420,000 values natively, without AVX-512, and without fused multiply-add. Without the fix, the three digests differ from each other.

@@ -119,3 +119,15 @@ def test_repeated_first_attempt_returns_the_program_of_a_former_owner(grown):
 def test_promises_hold_for_retries_and_refusals_while_shards_are_added():
     result = run_seed(FIRST_RETRY_SEED + 2)
     assert result.report.violations == [], result.faults
+
+
+def test_only_a_generated_key_is_accepted_while_a_former_owner_is_down(grown):
+    """Every ID has shard 0 as its first owner."""
+    grown.add_shards()
+    for name in grown.cluster.groups[1]:
+        grown.cluster.crash_node(name)
+    grown.cluster.simulator.run_for(5 * SECOND)
+    refusal = grown.submit_program(0, True)
+    assert isinstance(refusal, OverloadedError) and refusal.resource == "shard" and "shard 0" in refusal.message
+    status = grown.call_gateway(0, "submit_program", "user", msgspec.json.encode(SHORT), None, False)
+    assert isinstance(status, ProgramStatus)
