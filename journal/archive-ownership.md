@@ -25,7 +25,8 @@ A bundle's prefix names its creator, so ownership costs no row. A take-over stor
 found the identity before an unmount and "no claims" after it.
 
 Bundles of 0.7.0 name no creator. Requiring a take-over from every upgraded cluster would have stopped erasure on all of them, and version 9 cannot ask for one. The first leader of this release claims them, unless
-its superblock shows a restore or a forced recovery. That leaves one case as it was: a copy of a directory that only 0.7.0 has run, if it starts first.
+its superblock shows a restore or a forced recovery. A copy of a directory of 0.7.0, as for rehearsing this upgrade, has no such mark, and no file in it has its own path. But its `nodes` directory has a
+change time after the last archived submission, which an original has only after a `chown` or the like. That, too, errs toward keeping data.
 
 ## Fencing without conditional writes
 
@@ -62,3 +63,17 @@ A take-over by mistake is thus undone by another. The price is that those bundle
 ## Cost
 
 By the code, a move takes three more listings per bundle, a deletion one more write and one listing before its reply, and a rewrite three more listings. The first read of an inherited bundle, or of one of 0.7.0, takes one more listing.
+
+## Simulation
+
+`python -m tests.archive.copy_campaign` adds two things to the archive's fault campaign: a retention period that is withdrawn while the store is slow, and a second cluster, restored or copied, that runs on the same objects.
+
+| Defect put back | Seeds that fail |
+|---|---|
+| Expiry uses a limit from before its read of the manifest | 5 of 12 |
+| Every instance owns every bundle | 3 of 8, on the first schedule |
+| No recount | 5 of 8, on the first schedule |
+
+The first schedule found the retention defect in none of 16 seeds: with a slow store, the archiver's other jobs kept expiry from running at all. The period now often comes after the other work has ended.
+
+The campaign found one bug in the new code. An owner that was replaced during an upload abandoned it, and the upload stayed for ever once that cluster took over again. It now keeps the upload pending.

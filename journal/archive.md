@@ -53,6 +53,8 @@ would leave the program's bytes in the store, and two deletions would release it
 
 ## Interrupted moves
 
+This is the design of 0.7.0, in which a copy could still erase the original's objects. [Ownership](archive-ownership.md) has since limited the repetition to a prefix's owner.
+
 A backup, or a copy of a running cluster's disks, can hold a prefix whose upload the original commits later. Nothing in its own log says whether that happened.
 
 | Rule for an upload that the log has not committed | Flaw, each shown by `test_interrupted_moves.py` or its predecessor |

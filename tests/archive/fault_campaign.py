@@ -25,6 +25,8 @@ from tests.verify.harness import build_line_testbed
 
 DURATION_NS = 30 * SECOND
 PROGRAM_COUNT = 20
+# A program whose worker crashed stays in memory for 120 s.
+SETTLING_TIMEOUT_NS = 300 * SECOND
 NODE_FAULTS = ("crash", "kill", "pause", "partition", "one-way partition", "lossy network", "cluster restart")
 DISK_FAULTS = ("empty disk", "rolled-back disk", "corrupt disk", "full disk")
 STORE_FAULTS = {
@@ -61,10 +63,12 @@ class Campaign:
             simulator.schedule(random.randrange(SECOND, DURATION_NS), inject_fault)
         cluster.run_until(DURATION_NS + 10 * SECOND)
         harness.wait_until(cluster, lambda: not self.user_count)
-        # A program whose worker crashed stays in memory for 120 s.
-        assert simulator.wait_until(self._is_settled, 300 * SECOND, 2 * SECOND)
-        self._check_final_state()
+        self._finish_run()
         return self.counts + self.injector.counts
+
+    def _finish_run(self):
+        assert self.cluster.simulator.wait_until(lambda: is_settled(self.cluster), SETTLING_TIMEOUT_NS, 2 * SECOND)
+        self._check_final_state()
 
     def _inject_store_fault(self):
         store, simulator = self.cluster.object_store, self.cluster.simulator
@@ -94,7 +98,7 @@ class Campaign:
         client, random = self.cluster.client, self.random
         while not job.is_done:
             await client.sleep(100 * MILLISECOND)
-        actions = [self._read_program] * 5 + [self._list_programs, self._submit_again] * 2 + [self._delete_program]
+        actions = self._list_actions()
         while job.status is not None and client.time_ns < DURATION_NS + 5 * SECOND:
             try:
                 await random.choice(actions)(job, job.id in self.deleted_ids)
@@ -103,6 +107,12 @@ class Campaign:
                 self.counts["damage reported"] += 1
             await client.sleep(random.randrange(6 * SECOND))
         self.user_count -= 1
+
+    def _list_actions(self):
+        return [self._read_program] * 5 + [self._list_programs, self._submit_again] * 2 + [self._delete_program]
+
+    def _list_deletable_ids(self):
+        return self.deleting_ids
 
     async def _call_shard(self, job, request, response_type):
         return await self.cluster.client.call(self.cluster.groups[1 + self._get_shard(job)], request, response_type)
@@ -114,7 +124,7 @@ class Campaign:
         try:
             status, results = await job.fetch_status(), await job.fetch_results()
         except NotFoundError:
-            assert job.id in self.deleting_ids
+            assert job.id in self._list_deletable_ids()
         else:
             assert not was_deleted and status.counts == job.status.counts
             assert results == self.results.setdefault(job.id, results) and len(results) == status.operation_count
@@ -128,14 +138,14 @@ class Campaign:
             if item.status and user in (None, item.user) and self._get_shard(item) == self._get_shard(job)
         }
         listed_ids = [item.id for item in await self._call_shard(job, api.ListPrograms(user, 200), list[ProgramStatus])]
-        assert expected_ids - self.deleting_ids <= set(listed_ids) and deleted_ids.isdisjoint(listed_ids)
+        assert expected_ids - self._list_deletable_ids() <= set(listed_ids) and deleted_ids.isdisjoint(listed_ids)
         assert len(listed_ids) == len(set(listed_ids))
 
     async def _submit_again(self, job, was_deleted):
         try:
             status = await self._call_shard(job, harness.build_creation(job), ProgramStatus)
         except ConflictError:
-            assert job.id in self.deleting_ids
+            assert job.id in self._list_deletable_ids()
         else:
             assert not was_deleted and status.submitted_at == job.status.submitted_at
 
@@ -145,12 +155,6 @@ class Campaign:
             await self._call_shard(job, api.DeleteProgram(job.id, job.user), NoneType)
         self.deleted_ids.add(job.id)
         self.counts["deleted"] += 1
-
-    def _is_settled(self):
-        """Return whether only the archive's permanent rows remain on the leaders."""
-        leaders = [harness.get_leader(self.cluster, shard) for shard in range(self.cluster.layout.shard_count)]
-        keys = (key for leader in leaders for key, _, _ in leader.storage.records.scan("", None, None, 1 << 30))
-        return all(key.startswith("archive-") for key in keys) and not any(item.state.programs for item in leaders)
 
     def _check_final_state(self):
         cluster, contents, expected_bytes = self.cluster, harness.read_pack_contents(self.cluster), Counter()
@@ -169,15 +173,27 @@ class Campaign:
         assert self.auditor.audit_after_recovery().omit_explained_violations().violations == []
 
 
-def run_seed(seed):
+def is_settled(cluster):
+    """Return whether only the archive's permanent rows remain on the leaders, and no recount is due."""
+    leaders = [harness.get_leader(cluster, shard) for shard in range(cluster.layout.shard_count)]
+    keys = (key for leader in leaders for key, _, _ in leader.storage.records.scan("", None, None, 1 << 30))
+    is_busy = any(item.state.programs or item.archive.reader.rows.find_lineage().recount_groups for item in leaders)
+    return all(key.startswith("archive-") for key in keys) and not is_busy
+
+
+def run_seed(seed, campaign_type=Campaign):
     """Return how often each fault and action happened."""
     with harness.use_small_limits():
-        return Campaign(seed).run()
+        return campaign_type(seed).run()
 
 
-if __name__ == "__main__":
+def run_seeds(campaign_type):
     totals = Counter()
     for seed in range(int(sys.argv[1]), int(sys.argv[1]) + int(sys.argv[2])):
         print(seed, flush=True)
-        totals += run_seed(seed)
+        totals += run_seed(seed, campaign_type)
     print(dict(totals))
+
+
+if __name__ == "__main__":
+    run_seeds(Campaign)

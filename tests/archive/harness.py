@@ -184,7 +184,11 @@ def run_from_disks(cluster, disks, duration_s=2 * SWEEP_DELAY_S, directory_id=""
     for name in names:
         cluster.crash_node(name)
     cluster.disks |= disks
-    cluster.object_store.directory_id = directory_id
+    store, now_us = (
+        cluster.object_store,
+        cluster.simulator.hosts[cluster.client.gateways[0]].process.read_wall_clock() // 1000,
+    )
+    store.directory_id, store.directory_time_us = directory_id, now_us if directory_id else 0
     for name in names:
         cluster.start_node(name)
     assert cluster.wait_until_ready()

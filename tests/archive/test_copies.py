@@ -4,8 +4,8 @@ from unittest import mock
 
 import pytest
 
-from qlease.ledger.archive import archiver, periods
-from qlease.ledger.archive.eraser import SWEEP_DELAY_S
+from qlease.ledger.archive import archiver, periods, registry
+from qlease.ledger.archive.eraser import SWEEP_DELAY_S, Eraser
 from qlease.ledger.archive.ownership import Ownership
 from qlease.model.errors import ArchiveDamagedError, UnavailableError
 from qlease.model.time_units import SECOND
@@ -122,6 +122,35 @@ def test_take_over_stops_the_original_until_it_takes_over_again(cluster):
     wait_until(cluster, lambda: is_in_store(cluster, later) and not is_in_store(cluster, archived))
 
 
+def test_upload_that_a_take_over_has_interrupted_is_not_committed(cluster):
+    close_programs(cluster, ["researcher"])
+    harness.set_archive(cluster)
+    harness.wait_for_object(cluster, ".pack")
+    pending, store = get_leader(cluster).archive.reader.rows.find_pending_bundle(), cluster.object_store
+    claim = registry.Claim(1, "another")
+    registry.put_claim(store.open_without_faults(harness.URL), "simulated", registry.get_creator(pending.prefix), claim)
+    cluster.simulator.run_for(10 * SECOND)
+    assert harness.get_status(cluster).program_count == 0
+    harness.take_over(cluster)
+    wait_until(cluster, lambda: harness.get_status(cluster).program_count == 1)
+    cluster.simulator.run_for(SECOND)
+    assert harness.list_bundle_objects(cluster) == harness.list_used_objects(cluster)
+
+
+def test_take_over_applies_the_last_deletions_of_the_original(cluster):
+    (job,) = archive_new_programs(cluster, ["researcher"])
+    original = copy_disks(cluster)
+    run_from_disks(cluster, harness.back_up_shard(cluster), 5)
+    copy = copy_disks(cluster)
+    run_from_disks(cluster, original, 0)
+    delete_program(cluster, job)
+    with mock.patch.object(Eraser, "follow_owners", mock.AsyncMock(return_value=1)):
+        run_from_disks(cluster, copy, 0)
+        harness.take_over(cluster)
+        cluster.simulator.run_for(5 * SECOND)
+    assert harness.get_stored_bytes(cluster) == 0 and not is_in_store(cluster, job)
+
+
 @pytest.mark.parametrize("kind", COPY_KINDS)
 def test_copy_does_not_sweep_the_upload_of_the_original(cluster, kind):
     close_programs(cluster, ["researcher"])
@@ -216,15 +245,15 @@ def test_copy_releases_the_bytes_of_programs_that_the_original_has_erased(cluste
     assert (*stored_bytes, harness.get_status(cluster).byte_count) == expected
 
 
-@pytest.mark.parametrize("is_restored", [False, True])
-def test_objects_of_release_0_7_belong_to_the_cluster_that_was_not_restored(cluster, is_restored):
+@pytest.mark.parametrize("kind", [None, *COPY_KINDS])
+def test_objects_of_release_0_7_belong_only_to_the_original(cluster, kind):
     (deleted, kept), disks = convert_to_release_0_7(cluster, ["researcher"] * 2)
-    run_from_disks(cluster, harness.back_up_shard(cluster) if is_restored else disks, 2)
+    run_from_disks(cluster, duration_s=2, **(create_copy(cluster, kind) if kind else {"disks": disks}))
     delete_program(cluster, deleted)
     (later,) = close_programs(cluster, ["researcher"])
     cluster.simulator.run_for(10 * SECOND)
     assert is_in_store(cluster, kept) and is_in_store(cluster, later)
-    assert is_in_store(cluster, deleted) == harness.get_status(cluster).has_foreign_objects == is_restored
+    assert is_in_store(cluster, deleted) == harness.get_status(cluster).has_foreign_objects == (kind is not None)
 
 
 def test_copy_made_after_the_upgrade_does_not_claim_the_objects_of_release_0_7(cluster):

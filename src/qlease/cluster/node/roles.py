@@ -135,9 +135,14 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
         router.maps.subscribe(share_memory)
         open_store = partial(open_object_store, directory.archive_credentials_file, not config.is_local)
         executor = build_thread_executor(runner.call_soon_threadsafe)
+        driver = ArchiveDriver(open_store, executor, get_cluster_id(config))
         # A deployment's replicas have different directories, and its copies begin with a restore.
-        directory_id = f"{directory.nodes.resolve()}:{directory.nodes.stat().st_ino}" if config.is_local else ""
-        router.node.archive.driver = ArchiveDriver(open_store, executor, get_cluster_id(config), directory_id)
+        if config.is_local:
+            status = (path := directory.nodes.resolve()).stat()
+            driver = driver._replace(
+                directory_id=f"{path}:{status.st_ino}", directory_time_us=status.st_ctime_ns // 1000
+            )
+        router.node.archive.driver = driver
         router.node.set_coalescing = partial(_set_coalescing, runner)
         return router
 

@@ -15,7 +15,7 @@ from typing import Final
 from qlease.ledger.archive import bundles
 from qlease.ledger.archive.bundles import Bundle, Manifest
 from qlease.ledger.archive.eraser import IDLE_S, Eraser
-from qlease.ledger.archive.ownership import Ownership
+from qlease.ledger.archive.ownership import Ownership, build_fenced_error
 from qlease.ledger.archive.periods import PENDING_KEY, Erasure, PendingBundle, Period
 from qlease.ledger.archive.reader import ArchiveReader
 from qlease.ledger.archive.registry import build_prefix, get_creator
@@ -195,6 +195,9 @@ class Archiver:
         """
         is_owner, registry = await self._ownership.check_ownership(pending.url, pending.prefix)
         creator, instance_id = get_creator(pending.prefix), self._ownership.instance.id
+        if creator == instance_id and not is_owner:
+            # The new owner may be sweeping this upload, so it is neither used nor abandoned.
+            raise build_fenced_error(pending.url)
         deleter_ids = self._ownership.lineage.list_deleters(registry, creator, instance_id)
         read_uploads = partial(bundles.read_earlier_uploads, prefix=pending.prefix, deleter_ids=deleter_ids)
         generation, deleted_ids = await self._access.call_store(pending.url, read_uploads)

@@ -93,7 +93,8 @@ class Eraser:
         writer, size = self._writer, periods.PERIODS_PER_USER_ROW
         if not (groups := self._ownership.lineage.recount_groups):
             return IDLE_S
-        recount = writer.recount = writer.recount or Recount(groups[-1], groups[-1] * size)
+        if (recount := writer.recount) is None or recount.take_over_count != self._ownership.take_over_count:
+            recount = writer.recount = Recount(groups[-1], groups[-1] * size, self._ownership.take_over_count)
         if recount.next_period < min((recount.group + 1) * size, writer.summary.period_count):
             if (period := self._rows.find_period(recount.next_period)) is not None:
                 for entry in (await self._update_period(period)).values():
@@ -107,6 +108,8 @@ class Eraser:
             if excess_bytes := row.stored_bytes - recount.byte_counts[user]:
                 row.stored_bytes, released_bytes[user] = recount.byte_counts[user], excess_bytes
                 writes.append(row.build_write(recount.group, user))
+        if recount.take_over_count != self._ownership.take_over_count:
+            return 0
         command = self._ownership.change_lineage(recount_groups=[item for item in groups if item != recount.group])
         command.writes += writes
         command.released_bytes, writer.recount = released_bytes, None

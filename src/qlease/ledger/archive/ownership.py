@@ -28,6 +28,7 @@ class Ownership:
 
     def __init__(self, access: StoreAccess, rows: PeriodRows, instance: Instance) -> None:
         self.instance = instance
+        self.take_over_count = 0
         self._access = access
         self._rows = rows
         self._lineage: Lineage | None = None
@@ -35,7 +36,9 @@ class Ownership:
     @property
     def lineage(self) -> Lineage:
         if self._lineage is None:
-            founder_id = None if self.instance.is_restored else self.instance.id
+            # Release 0.7.0 recorded no directory. One that is newer than every archived program is a copy.
+            is_copy = 0 < self._rows.get_summary().end_us < self.instance.directory_time_us
+            founder_id = None if self.instance.is_restored or is_copy else self.instance.id
             self._lineage = self._rows.find_lineage() or Lineage(self.instance.cluster_id, founder_id)
         return self._lineage
 
@@ -48,8 +51,8 @@ class Ownership:
         """A new instance recounts every period, because another one may have deleted programs since the copy."""
         if self.lineage.instance_ids[-1:] != [self.instance.id]:
             earlier_ids = [item for item in self.lineage.instance_ids if item != self.instance.id]
-            groups = list(range(-(-self._rows.get_summary().period_count // periods.PERIODS_PER_USER_ROW)))
-            await self._commit_lineage(instance_ids=[*earlier_ids, self.instance.id], recount_groups=groups)
+            instance_ids = [*earlier_ids, self.instance.id]
+            await self._commit_lineage(instance_ids=instance_ids, recount_groups=self._list_groups())
 
     async def accept_store(self, url: str) -> None:
         """Give the store at `url` its identity."""
@@ -84,7 +87,7 @@ class Ownership:
 
     async def require_ownership(self, url: str, prefix: str) -> None:
         if not (await self.check_ownership(url, prefix))[0]:
-            raise _build_fenced_error(url)
+            raise build_fenced_error(url)
 
     async def call_as_owner(self, url: str, prefix: str, job: Callable[[ObjectStore], T]) -> T:
         """Run `job` if the same store has just shown its identity, and that this instance owns `prefix`."""
@@ -92,7 +95,7 @@ class Ownership:
         def check_and_run(store: ObjectStore) -> T:
             found = registry.read_identified_registry(store, url, self.instance.cluster_id)
             if found.get_owner(get_creator(prefix)) != self.instance.id:
-                raise _build_fenced_error(url)
+                raise build_fenced_error(url)
             return job(store)
 
         return await self._access.call_store(url, check_and_run)
@@ -112,8 +115,14 @@ class Ownership:
                 errors.append(error)
             else:
                 await self._record_origin(origin, found.get_owner(origin.creator) == self.instance.id)
+        # The earlier owner's last deletions may not have been followed yet.
+        self.take_over_count += 1
+        await self._commit_lineage(recount_groups=self._list_groups())
         if errors:
             raise errors[0]
+
+    def _list_groups(self) -> list[int]:
+        return list(range(-(-self._rows.get_summary().period_count // periods.PERIODS_PER_USER_ROW)))
 
     def _claim_bundles(self, origin: Origin, store: ObjectStore, is_forced: bool) -> Registry:
         """Unless `is_forced`, an existing claim stays the last."""
@@ -162,7 +171,7 @@ def _identify_store(cluster_id: str, committed_bundles: list[Bundle], store: Obj
     return False
 
 
-def _build_fenced_error(url: str) -> ConflictError:
+def build_fenced_error(url: str) -> ConflictError:
     return ConflictError(
         f"another cluster has taken over this one's objects at {url}, so this one no longer changes them; "
         f"if that cluster is gone, run `{TAKE_OVER_COMMAND}`"

@@ -18,11 +18,15 @@ _CLAIM_SUFFIX: Final = ".claim"
 
 
 class Instance(NamedTuple):
-    """`cluster_id` is equal in all copies of a cluster. If `is_restored`, its history began from another's data."""
+    """`cluster_id` is equal in all copies of a cluster. If `is_restored`, its history began from another's data.
+
+    `directory_time_us` is the Unix time since which its data directory has certainly existed.
+    """
 
     cluster_id: str
     id: str
     is_restored: bool
+    directory_time_us: int
 
 
 class Claim(NamedTuple):

@@ -39,13 +39,14 @@ class ArchiveDriver(NamedTuple):
     """The I/O that a process gives to the archive. `executor` must run its jobs concurrently.
 
     All copies of a cluster have its `cluster_id`. `directory_id` differs in a copy of the data directory, and is equal
-    for all replicas of a shard.
+    for all replicas of a shard. `directory_time_us` is as in `Instance`.
     """
 
     open_store: StoreOpener
     executor: Executor
     cluster_id: str = ""
     directory_id: str = ""
+    directory_time_us: int = 0
 
 
 def build_thread_executor(call_soon_threadsafe: Callable[[Callback], object]) -> Executor:
@@ -96,10 +97,11 @@ class ArchiveService:
         return ArchiveLeader(access, self._state, self.reader, self._fetcher, self._build_instance())
 
     def _build_instance(self) -> Instance:
-        superblock, (_, _, cluster_id, directory_id) = self._replica.storage.superblock, self.driver
+        superblock, driver = self._replica.storage.superblock, self.driver
         group = get_group_name(self._replica.name)
-        instance_id = derive_instance_id(group, superblock.history_id, cluster_id, directory_id)
-        return Instance(cluster_id, instance_id, bool(superblock.restored_member_ids or superblock.first_log_index))
+        instance_id = derive_instance_id(group, superblock.history_id, driver.cluster_id, driver.directory_id)
+        is_restored = bool(superblock.restored_member_ids or superblock.first_log_index)
+        return Instance(driver.cluster_id, instance_id, is_restored, driver.directory_time_us)
 
     def _open_store(self, url: str) -> ObjectStore:
         return self.driver.open_store(url)

@@ -18,10 +18,14 @@ from qlease.storage.object_store import ObjectStore
 
 @dataclass
 class Recount:
-    """The bytes by user in the manifests of the periods of one `group` of user rows, before `next_period`."""
+    """The bytes by user in the manifests of the periods of one `group` of user rows, before `next_period`.
+
+    It is repeated if the `take_over_count` with which it began has changed.
+    """
 
     group: int
     next_period: int
+    take_over_count: int
     byte_counts: Counter[str] = field(default_factory=Counter)
 
 

@@ -16,31 +16,35 @@ _CLUSTER_ID: Final = "simulated"
 class SimulatedObjectStore:
     """`objects` is keyed by full URL. The other attributes are the faults, which may change at any time.
 
-    A call takes effect after a time in `latency_ns`, even if its process has crashed. One that fails by
-    `failure_probability` may have taken effect. The nodes in `unreachable_nodes` fail every call.
+    A call takes effect after a time in `latency_ns` and `extra_latency_ns`, even if its process has crashed. One that
+    fails by `failure_probability` may have taken effect. The nodes in `unreachable_nodes` fail every call.
     """
 
     def __init__(self, simulator: Simulator) -> None:
         self.objects: dict[str, bytes] = {}
         self.latency_ns = (5 * MILLISECOND, 30 * MILLISECOND)
-        self.visibility_delay_ns = 0
+        self.extra_latency_ns = self.visibility_delay_ns = 0
         self.failure_probability = self.write_corruption_probability = self.read_corruption_probability = 0.0
         self.is_read_only = False
         self.unreachable_nodes: set[str] = set()
-        # A test changes this where a real cluster would run from a copy of its data directory.
-        self.directory_id = ""
+        # A test changes these where a real cluster would run from a copy of its data directory.
+        self.directory_id, self.directory_time_us = "", 0
         self.random = Random(f"{simulator.seed}/object-store")
         self.simulator = simulator
         self.visible_times_ns: dict[str, int] = {}
 
     def build_driver(self, process: Process) -> ArchiveDriver:
         def submit_job(job: Callable[[], None], on_done: Callable[[], None]) -> None:
-            delay_ns = self.random.randint(*self.latency_ns)
+            delay_ns = self.random.randint(*self.latency_ns) + self.extra_latency_ns
             self.simulator.schedule(process.local_time_ns + delay_ns, job)
             process.call_later(delay_ns + MILLISECOND, on_done)
 
         return ArchiveDriver(
-            lambda url: _StoreClient(self, process.name, url), submit_job, _CLUSTER_ID, self.directory_id
+            lambda url: _StoreClient(self, process.name, url),
+            submit_job,
+            _CLUSTER_ID,
+            self.directory_id,
+            self.directory_time_us,
         )
 
     def put_identity(self, url: str) -> None:
