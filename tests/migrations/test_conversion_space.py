@@ -38,6 +38,17 @@ def test_start_without_disk_space_for_all_replicas_converts_none(history, monkey
     assert estimate_migration_bytes(replicas[0]) == 0
 
 
+def test_upgrade_that_converts_no_database_is_refused_on_a_full_disk(tmp_path, monkeypatch):
+    directory = History(ARCHIVES[0].with_name("0.6.0.tar.xz"), tmp_path).directory
+    # A start on a full disk first checkpoints the databases to free space, which changes no row and no format.
+    paths = [path for path in directory.rglob("*") if path.is_file() and not path.name.startswith(RECORDS_FILE)]
+    contents = {path: path.read_bytes() for path in paths}
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(free=40_000))
+    with pytest.raises(QleaseError, match=r"needs \d+ MiB"), start_cluster(directory, ClusterOptions(is_owned=True)):
+        pass
+    assert [path for path, content in contents.items() if not path.exists() or path.read_bytes() != content] == []
+
+
 @pytest.mark.parametrize("wal_mib", [8, 33])
 def test_conversion_extends_the_database_by_no_more_than_the_estimate(history, tmp_path, wal_mib):
     source = history.directory / "nodes/ledger-0-c0"
