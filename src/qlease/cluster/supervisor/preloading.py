@@ -17,7 +17,7 @@ _MODULE_BY_ROLE: Final = {"ledger": "qlease.ledger.service"}
 
 
 class Preloader:
-    """One child fills an empty cache, because the supervisor must answer commands meanwhile."""
+    """One child compiles what the cache lacks, because the supervisor must answer commands meanwhile."""
 
     def __init__(self) -> None:
         self._compiler: subprocess.Popen[bytes] | None = None
@@ -32,17 +32,22 @@ class Preloader:
             importlib.import_module(_MODULE_BY_ROLE.get(role, "qlease.protocol.ledger_api"))
             self._modified_times_ns = _read_modified_times_ns()
             return True
-        import qlease.devices.worker  # noqa: F401
-        from qlease.devices.kernel.compilation import compile_kernels, get_cache_marker
-
-        marker = get_cache_marker()
-        if self._compiler is None and not marker.exists() and os.access(marker.parent, os.W_OK):
-            command = [sys.executable, "-P", "-c", _COMPILE_STATEMENT]
-            self._compiler = subprocess.Popen(command, preexec_fn=partial(exit_with_parent, os.getpid()))
         if self._compiler is not None and self._compiler.poll() is None:
             return False
-        if marker.exists():
-            compile_kernels()
+        import qlease.devices.worker  # noqa: F401
+        from qlease.devices.kernel.code_cache import CACHE_DIRECTORY, CacheMissError, forbid_compilation
+        from qlease.devices.kernel.compilation import compile_kernels
+
+        try:
+            with forbid_compilation():
+                compile_kernels()
+        except CacheMissError:
+            with contextlib.suppress(OSError):
+                CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
+            if self._compiler is None and os.access(CACHE_DIRECTORY, os.W_OK):
+                command = [sys.executable, "-P", "-c", _COMPILE_STATEMENT]
+                self._compiler = subprocess.Popen(command, preexec_fn=partial(exit_with_parent, os.getpid()))
+                return False
         self._is_loaded, self._modified_times_ns = True, _read_modified_times_ns()
         return True
 

@@ -1,27 +1,13 @@
 """Compiles the kernels before they are needed, because that takes longer than any timeout of a worker."""
 
-import contextlib
 import functools
-import os
-import sys
-import zlib
-from pathlib import Path
 
-import numba
 import numpy as np
 
 from qlease.devices.kernel import execution, graph_rows, joins, packing, scheduling
 from qlease.devices.kernel.executor import NO_MESSAGES, NO_STEPS
-from qlease.devices.kernel.jit import CACHE_DIRECTORY
 from qlease.devices.kernel.memory import KernelMemory
 from qlease.model.testbed import Testbed, TestbedSpec
-
-
-def get_cache_marker() -> Path:
-    """Return the file that exists once the cache has every entry point. Numba's entries are for one installation."""
-    paths = [str(module.__file__) for module in (execution, graph_rows, joins, packing, scheduling)]
-    installation = (paths, list(map(os.path.getmtime, paths)), sys.version, numba.__version__)
-    return CACHE_DIRECTORY / f"complete-{zlib.crc32(repr(installation).encode()):08x}"
 
 
 @functools.cache
@@ -45,5 +31,3 @@ def compile_kernels() -> None:
     graph_rows.fill_edges(
         memory.tables.rows, memory.tables.edges, matrix, int32s, int32s, matrix, np.zeros(3, np.int64), 0, 0
     )
-    with contextlib.suppress(OSError):
-        get_cache_marker().touch()
