@@ -7,5 +7,7 @@
 - Fix: [one predicate](../executions-on-real-routes.md) decides barriers and default executions. `Demand.repetition_count` has the scheduler place and route one execution.
   On a cluster the same case now gives 0.481 and 0.478.
 - Cost: each default execution on several hops, or with purification, takes a commit more, about 45 ms on `reference`. The field needs protocol version 10.
-- Open: under `reserve-after-herald`, only the first execution starts with an empty pool. A Bell pair over two hops has 0.95 with one execution and 0.88 with 47, with or without barriers.
+- Another trigger, found while testing the fix: under `reserve-after-herald`, only the first execution started with an empty pool. A Bell pair over two hops had 0.947 with one execution and 0.884 with 47,
+  with or without barriers. The controller now drops a run's spares at each barrier, and pools count as waits. In 12 cases, 200 executions then had the mean of 40 programs, within its error.
+  That needs `RunPlan.has_barriers` and version 10. A batch under that policy is now one program, and its points lose the pool's head start.
 - Tests: `test_fidelity_does_not_depend_on_shots`, `test_fidelity_does_not_depend_on_the_points_of_a_batch` and `test_placement_does_not_depend_on_shots` in `tests/analysis/test_default_executions.py`.

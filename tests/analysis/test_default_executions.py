@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from qlease.analysis import explain_program
 from qlease.analysis.rerun import list_differences, rerun_record
 from qlease.analysis.virtual import VirtualCluster, start_simulation
 from qlease.client.records.record import load_record
@@ -253,6 +254,18 @@ def test_fidelity_does_not_depend_on_shots(fields):
     assert {status.executions for status in singles} == {1}
     assert repeated.executions >= 40
     assert_means_match([status.estimated_fidelity for status in singles], repeated.estimated_fidelity)
+
+
+@pytest.mark.parametrize("hop_count", [1, 2])
+def test_every_execution_starts_without_pooled_pairs(hop_count):
+    spec, settings = replace(LINE, coordinator_round_trip_ms=(4, 4)), Settings(policy="reserve-after-herald")
+    cluster, options = VirtualCluster(spec, settings=settings, seed=1), {"partition": (0, hop_count), "pinned": True}
+    source = f"{HEADER} cx q[0], q[1]; cx q[0], q[1]; c = measure q;"
+    singles = [cluster.submit(source, shots=1, **options).result() for _ in range(20)]
+    record = cluster.submit(source, **options).fetch_record()
+    assert record.status.executions >= 40
+    assert_means_match([status.estimated_fidelity for status in singles], record.status.estimated_fidelity)
+    assert explain_program(record).phases_s["contention"] == 0
 
 
 def test_placement_does_not_depend_on_shots():

@@ -8,18 +8,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qlease.analysis.columns import Floats, Integers, ResultColumns, reduce_by_row
+from qlease.analysis.columns import Integers, ResultColumns, reduce_by_row
 
 
 class Barriers(NamedTuple):
     """`stages` has the number of barriers before each row. Edges are arrays of the source rows and the target rows.
 
-    `first_rows` directly follow a barrier, and `last_rows` directly precede one.
+    `first_rows` directly follow a barrier.
     """
 
     stages: Integers
     first_rows: Integers
-    last_rows: Integers
 
     def remove_crossing_edges(self, edges: Integers) -> Integers:
         return edges[:, self.stages[edges[0]] == self.stages[edges[1]]]
@@ -30,16 +29,6 @@ class Barriers(NamedTuple):
         latest_rows = order[np.flatnonzero(np.diff(self.stages[order]))]
         return np.array([latest_rows[self.stages[self.first_rows] - 1], self.first_rows])
 
-    def list_join_edges(self) -> Integers:
-        """Return the edges to and from the barriers, as if those were further rows."""
-        barrier_rows = len(self.stages) + self.stages
-        sources = np.append(self.last_rows, barrier_rows[self.first_rows] - 1)
-        return np.array([sources, np.append(barrier_rows[self.last_rows], self.first_rows)])
-
-    def compute_times_s(self, results: ResultColumns) -> Floats:
-        """Return, for each barrier, when the last operation before it acted."""
-        return reduce_by_row(np.fmax, self.stages, results.executed_s, int(self.stages.max()) + 1)[:-1]
-
 
 def find_barriers(results: ResultColumns, edges: Integers) -> Barriers:
     """Return a barrier after each execution but the last, or none if any two overlap."""
@@ -47,6 +36,5 @@ def find_barriers(results: ResultColumns, edges: Integers) -> Barriers:
     starts_s = reduce_by_row(np.fmin, stages, results.started_s, len(executions))
     if (starts_s[1:] <= reduce_by_row(np.fmax, stages, results.finished_s, len(executions))[:-1]).any():
         stages = np.zeros_like(stages)
-    sources, targets = edges[:, stages[edges[0]] == stages[edges[1]]]
-    first_rows = np.setdiff1d(np.flatnonzero(stages), targets)
-    return Barriers(stages, first_rows, np.setdiff1d(np.flatnonzero(stages < stages.max(initial=0)), sources))
+    targets = edges[1, stages[edges[0]] == stages[edges[1]]]
+    return Barriers(stages, np.setdiff1d(np.flatnonzero(stages), targets))

@@ -4,14 +4,17 @@ Lines do not record whom a link served between two heralds of a program. So the 
 idle testbed, on their recorded routes, and with every wait but that for pairs as it was recorded.
 """
 
+import math
 from collections import Counter
+from statistics import fmean
 
 import numpy as np
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 from scipy.special import gammainccinv
 
 from qlease.analysis.barriers import Barriers
-from qlease.analysis.columns import Floats, Integers, ResultColumns
+from qlease.analysis.columns import Floats, Integers, ResultColumns, reduce_by_row
 from qlease.client.records.record import ProgramRecord
 from qlease.devices.kernel import tables
 from qlease.devices.kernel.loading import RunTables, build_routes, list_first_inputs
@@ -27,6 +30,8 @@ from qlease.model.time_units import SECOND
 _CHANCE_PROBABILITY = 1e-3
 _MODEL_ERROR_SHARE = 0.1
 _MAX_EVENTS_PER_PAIR = 20
+# Executions between barriers are alike, so only this many are replayed.
+_MAX_REPLAY_COUNT = 8
 
 
 def measure_contention_s(
@@ -43,31 +48,45 @@ def measure_contention_s(
     The `path_remote_count` remote operations of the critical path took `path_wait_s` from readiness to measurement.
     `dependencies` has the rows of predecessors, and those of their successors. None crosses one of `barriers`.
     """
-    testbed, (remote_rows,) = Testbed(record.testbed), results.is_remote.nonzero()
-    indexes: dict[tuple[int, ...], int] = {}
-    routes = record.result_table["route"].take(remote_rows).to_pylist()
+    stages, (remote_rows,) = barriers.stages, results.is_remote.nonzero()
+    selected, stage_count = np.unique(stages[remote_rows]), int(stages.max()) + 1
+    ends_s = np.where(results.is_remote, results.finished_s, results.executed_s)
+    lengths_s = reduce_by_row(np.fmax, stages, ends_s, stage_count)
+    lengths_s -= reduce_by_row(np.fmin, stages, results.started_s, stage_count)
+    replayed = selected[:: math.ceil(len(selected) / _MAX_REPLAY_COUNT)]
+    idle_s = fmean(_replay_rows(record, settings, results, dependencies, stages == stage) for stage in replayed)
+    excess_s = min(float(lengths_s[selected].sum()) - len(selected) * idle_s, path_wait_s)
+    # The wait is a sum of at least this many generation times, which has a gamma distribution.
+    route_counts = Counter(map(tuple, record.result_table["route"].take(remote_rows).to_pylist()))
+    count = max(path_remote_count, *route_counts.values())
+    chance_share = float(gammainccinv(count, _CHANCE_PROBABILITY)) / count - 1
+    return excess_s if excess_s > (chance_share + _MODEL_ERROR_SHARE) * (path_wait_s - excess_s) else 0.0
+
+
+def _replay_rows(
+    record: ProgramRecord,
+    settings: Settings,
+    results: ResultColumns,
+    dependencies: Integers,
+    is_selected: NDArray[np.bool_],
+) -> float:
+    """Return the mean time of the selected rows on an idle testbed, as a run of their own."""
+    testbed, table = Testbed(record.testbed), record.result_table.filter(is_selected)
+    results = ResultColumns._make(column[is_selected] for column in results)
+    dependencies = (is_selected.cumsum() - 1)[dependencies[:, is_selected[dependencies[1]]]]
+    (remote_rows,), indexes = results.is_remote.nonzero(), dict[tuple[int, ...], int]()
+    routes = table["route"].take(remote_rows).to_pylist()
     route_indexes = [indexes.setdefault(tuple(route), len(indexes)) for route in routes]
-    starts_s, executed_s = results.started_s, results.executed_s
-    # Each barrier is one more row, which starts when the last operation before it has acted.
-    barrier_times_s = barriers.compute_times_s(results)
-    times_s = (np.append(starts_s, barrier_times_s), np.append(executed_s, barrier_times_s))
-    dependencies = np.hstack((dependencies, barriers.list_join_edges()))
-    rows, edges = _build_graph(remote_rows, *times_s, dependencies, routes, route_indexes)
+    rows, edges = _build_graph(remote_rows, results.started_s, results.executed_s, dependencies, routes, route_indexes)
     noise = extract_pair_noise(build_program_testbed(testbed, record.status.noise))
     swapping = choose_swapping(testbed, settings, record.status, noise)
     route_records, stops = build_routes(testbed, indexes, swapping)
-    pair_counts = pc.list_value_length(record.result_table["pairs"].take(remote_rows)).to_numpy()
+    pair_counts = pc.list_value_length(table["pairs"].take(remote_rows)).to_numpy()
     route_records["round_count"][route_indexes] = np.log2(pair_counts // route_records["hop_count"][route_indexes])
     graph = (rows, edges, route_records, stops, list_first_inputs(rows, edges))
     run = RunTables(len(rows) - len(remote_rows), 1, 0, True, swapping, *graph)
     event_count = MAX_EVENT_COUNT + _MAX_EVENTS_PER_PAIR * record.pair_table.num_rows
-    forecast = forecast_run(testbed, settings, run, max_event_count=event_count)
-    end_s = max(results.finished_s[remote_rows].max(), results.executed_s.max())
-    excess_s = min(float(end_s - starts_s.min()) - forecast.physical_time_s, path_wait_s)
-    # The wait is a sum of at least this many generation times, which has a gamma distribution.
-    count = max(path_remote_count, *Counter(route_indexes).values())
-    chance_share = float(gammainccinv(count, _CHANCE_PROBABILITY)) / count - 1
-    return excess_s if excess_s > (chance_share + _MODEL_ERROR_SHARE) * (path_wait_s - excess_s) else 0.0
+    return forecast_run(testbed, settings, run, max_event_count=event_count).physical_time_s
 
 
 def _build_graph(

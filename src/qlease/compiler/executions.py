@@ -77,10 +77,12 @@ def plan_executions(
         from qlease.compiler.idle_planner import get_idle_planner
 
         routes = get_idle_planner(cluster_testbed, context).find_routes(demand)
-    if is_noise_wait_dependent(routes, testbed):
+    can_mark_repetitions = context.protocol_version >= RELEASE_0_8_VERSION
+    # Earlier versions keep a pool's pairs through a barrier, so that further executions would shift the mean.
+    has_pools = bool(demand.edges) and context.settings.is_pooling and can_mark_repetitions
+    if is_noise_wait_dependent(routes, testbed, has_pools):
         correlation = estimate_shot_correlation(demand, routes, testbed, context.settings)
         barrier_ns = estimate_barrier_ns(testbed, demand)
-    can_mark_repetitions = context.protocol_version >= RELEASE_0_8_VERSION
     max_counts = {
         f"{MAX_EXECUTIONS:,} executions": MAX_EXECUTIONS,
         f"{MAX_TOTAL_OPERATIONS:,} operations": MAX_TOTAL_OPERATIONS // demand.operation_count,
@@ -110,12 +112,12 @@ def plan_executions(
     return ExecutionPlan(correlation, max_shots, barrier_ns, note, can_mark_repetitions)
 
 
-def is_noise_wait_dependent(routes: IdleRoutes, testbed: Testbed) -> bool:
+def is_noise_wait_dependent(routes: IdleRoutes, testbed: Testbed, has_pools: bool) -> bool:
     """Return whether waits change the noise of a program with `routes`. If so, its executions must not overlap.
 
-    Data qubits relax while they wait. A pair decays while it waits for another hop or for a purification round.
+    Data qubits relax while they wait. A pair decays while it waits for another hop, for a round, or in a pool.
     """
-    return testbed.has_relaxation or routes.hop_count > 1 or routes.round_count > 0
+    return testbed.has_relaxation or routes.hop_count > 1 or routes.round_count > 0 or has_pools
 
 
 def is_noise_load_dependent(program: CompiledProgram, testbed: Testbed) -> bool:

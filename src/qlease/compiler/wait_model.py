@@ -34,7 +34,9 @@ def estimate_shot_correlation(demand: Demand, routes: IdleRoutes, testbed: Testb
     if demand.options.cutoff_ms or demand.pair_noise:
         dispersion_ns += _estimate_retry_dispersion_ns(routes)
     error_count = _sum_error_rates(demand, testbed) * dispersion_ns
-    storage_correlation = _estimate_storage_correlation(links, hop_count, routes.round_count, testbed)
+    storage_correlation = _estimate_storage_correlation(
+        links, hop_count, routes.round_count, testbed, settings.is_pooling
+    )
     storage_correlation *= _estimate_queue_factor(demand, routes, testbed, settings)
     choice_correlation = max((_estimate_choice_correlation(edge, testbed) for edge in routes.edges), default=0)
     return min(error_count / (1 + error_count) + storage_correlation + choice_correlation, 1.0)
@@ -86,9 +88,9 @@ def _estimate_retry_dispersion_ns(routes: IdleRoutes) -> float:
 
 
 def _list_storage_times_ns(
-    links: Sequence[LinkSpec], hop_count: int, round_count: int, testbed: Testbed
+    links: Sequence[LinkSpec], hop_count: int, round_count: int, testbed: Testbed, is_pooling: bool = False
 ) -> list[float]:
-    """Return the means of the exponential terms of a lone pair's storage time. On one hop it has no random wait."""
+    """Return the means of the exponential terms of a lone pair's storage time."""
     scale_ns = math.sqrt(max(map(_compute_generation_variance, links)))
     if round_count:
         # Even a link without random waits repeats failed rounds.
@@ -96,15 +98,17 @@ def _list_storage_times_ns(
     scale_ns = min(scale_ns, testbed.lifetime_ns)
     # While `count` pairs wait with both halves, the next of the other hops heralds after an exponential time.
     terms_ns = [2 * count * scale_ns / (hop_count - count) for count in range(1, hop_count)]
+    # The age of a hop's spare, which has two halves, varies by about one generation time.
+    terms_ns += [2 * scale_ns] * hop_count * is_pooling
     # A kept input waits with both halves for the other, which has half of the hop's pairs.
     return terms_ns + [scale_ns] * hop_count * (round_count > 0)
 
 
 def _estimate_storage_correlation(
-    links: Sequence[LinkSpec], hop_count: int, round_count: int, testbed: Testbed
+    links: Sequence[LinkSpec], hop_count: int, round_count: int, testbed: Testbed, is_pooling: bool
 ) -> float:
     """Return the correlation of one remote gate's pair error."""
-    if not any(terms_ns := _list_storage_times_ns(links, hop_count, round_count, testbed)):
+    if not any(terms_ns := _list_storage_times_ns(links, hop_count, round_count, testbed, is_pooling)):
         return 0.0
     # Purification may leave storage as the only source of an error.
     fidelities = [1.0 if round_count else max(link.initial_fidelity for link in links)] * hop_count

@@ -34,7 +34,7 @@ def forecast_program(
     counts = (operation_count, demand.operation_count // operation_count)
     plan = RunPlan(0, "", 0, *counts, 0, [], estimate.placement, parts, frame=frame_graph, has_frame=bool(frame_graph))
     plan = replace(plan, options=demand.options, pair_noise=demand.pair_noise or extract_pair_noise(testbed))
-    run = load_plan(testbed, settings, plan)
+    run = load_plan(testbed, settings, replace(plan, has_barriers=demand.barrier_ns > 0))
     run = run._replace(inputs=list_first_inputs(run.rows, run.edges), execution_path_ns=int(run.rows["path_ns"].max()))
     cycle = build_lease_cycle(testbed, settings, estimate.placement.collect_processors(), costs.commit_ns)
     forecast = forecast_run(testbed, settings, run, cycle if demand.barrier_ns else None)

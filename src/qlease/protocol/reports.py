@@ -267,6 +267,8 @@ class RunPlan(msgspec.Struct, array_like=True):
     # The pair lifetime of the program's version of the testbed, which an update may have changed.
     lifetime_ns: int | None = None
     has_deadline: bool = False
+    # Whether `Demand.barrier_ns` is set, from `RELEASE_0_8_VERSION` on.
+    has_barriers: bool = False
 
 
 class Lease(msgspec.Struct, array_like=True, gc=False):

@@ -59,6 +59,7 @@ def order_pairs(tables: Tables, index: int) -> None:
     else:
         max_age_ns = tables.runs[attempt.run].max_age_ns
         earliest_ns = _compute_due_ns(tables, index) - max_age_ns if counters.commit_ns >= 0 else 0
+        earliest_ns = max(earliest_ns, tables.runs[attempt.run].pool_start_ns)
         for position in range(hop_count):
             link = tables.hops[index, position].link
             if counters.commit_ns >= 0 and take_spare(tables, index, position, earliest_ns):

@@ -47,6 +47,7 @@ class RunTables(NamedTuple):
     frame_nodes: Records = _NO_FRAME[0]
     frame_edges: Records = _NO_FRAME[1]
     max_age_ns: int | None = None
+    has_barriers: bool = False
 
 
 def load_plan(testbed: Testbed, settings: Settings, plan: RunPlan) -> RunTables:
@@ -65,7 +66,8 @@ def load_plan_in_steps(testbed: Testbed, settings: Settings, plan: RunPlan) -> S
     joined = yield from concatenate_arrays([table.reshape(-1).view(np.uint8).data for table in inputs], np.int64)
     header = (plan.operation_count, plan.executions, plan.execution_path_ns, graph.defers_corrections, swapping)
     max_age_ns = compute_max_age_ns(testbed, plan.lifetime_ns)
-    return RunTables(*header, graph.rows, graph.edges, routes, stops, joined.reshape(-1, 2), nodes, edges, max_age_ns)
+    arrays = (graph.rows, graph.edges, routes, stops, joined.reshape(-1, 2), nodes, edges)
+    return RunTables(*header, *arrays, max_age_ns, plan.has_barriers)
 
 
 def _load_frame(plan: RunPlan, graph: RunGraph, inputs: list[Records]) -> Steps[tuple[Records, Records]]:

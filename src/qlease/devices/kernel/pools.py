@@ -77,6 +77,18 @@ def take_spare(tables: Tables, index: int, position: int, earliest_ns: int) -> b
 
 
 @jit
+def find_stale_spare(tables: Tables, run: int, index: int) -> int:
+    """Return the node of a spare of `run` on the link that was born before the run's last barrier, or 0."""
+    link, nodes, skipped = tables.links[index], tables.nodes, 0
+    heap = delete_obsolete_roots(tables, link.spares)
+    while heap and tables.attempts[nodes[heap].owner].run != run:
+        root, heap = heap, delete_obsolete_roots(tables, remove_root(nodes, heap))
+        skipped = merge_heaps(nodes, skipped, root)
+    link.spares = merge_heaps(nodes, skipped, heap)
+    return heap if heap and nodes[heap].key <= tables.runs[run].pool_start_ns else 0
+
+
+@jit
 def report_reservations(tables: Tables, index: int) -> None:
     """Tell the ledger which pool pairs an attempt has, when it ends."""
     attempt = tables.attempts[index]

@@ -80,6 +80,7 @@ class Scheduler:
             executions=tables.executions,
             execution_path_ns=tables.execution_path_ns,
             defers_corrections=tables.defers_corrections,
+            has_barriers=tables.has_barriers,
             **convert_swapping(tables.swapping),
             max_age_ns=int(self._counters["max_age_ns"])
             if tables.max_age_ns is None
@@ -117,6 +118,8 @@ class Scheduler:
     def set_lease(self, lease: Lease, time_ns: int) -> None:
         """The operations that only this lease covers start at `time_ns` or later."""
         run, time_ns = self._indices[lease.run], self._convert_input_time(time_ns)
+        if run in self._pool_links:
+            self._empty_pools_at_barrier(run, lease.rank_limit, time_ns)
         scheduling.extend_lease(self._memory.tables, run, lease.rank_limit, lease.delay_allowance_ns, time_ns)
         self._update_next_event()
 
@@ -175,6 +178,14 @@ class Scheduler:
 
     def _pause_kernel(self, duration_ns: int) -> None:
         self._counters["pause_ns"] = self.pause_ns = self.pause_ns + duration_ns
+
+    def _empty_pools_at_barrier(self, run: int, rank_limit: int, time_ns: int) -> None:
+        """Let each execution start without spares, as the first does. Older pairs would make it noisier."""
+        runs = self._memory.tables.runs
+        old_limit = runs["rank_limit"][run]
+        if runs["has_barriers"][run] and 0 < old_limit < rank_limit and old_limit % runs["operation_count"][run] == 0:
+            runs["pool_start_ns"][run] = time_ns
+            self._change_pools(run, self._pool_links[run], 0, time_ns)
 
     def _change_pools(self, run: int, links: Records, change: int, time_ns: int) -> None:
         while len(links):

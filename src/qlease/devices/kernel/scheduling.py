@@ -72,10 +72,21 @@ def _dispatch_node(tables: Tables, index: int) -> None:
         attempts.handle_parity_bits(tables, owner, argument, value)
     elif kind == kinds.JOIN_POOL:
         pools.join_pool(tables, owner, argument)
+    elif kind == kinds.EMPTY_POOL:
+        _drop_stale_spare(tables, owner, argument)
     elif kind == kinds.FILL_POOL:
         pools.fill_pool(tables, owner)
     else:
         attempts.drop_spare(tables, owner)
+
+
+@jit
+def _drop_stale_spare(tables: Tables, run: int, link: int) -> None:
+    """Each task drops one, so that it needs little space."""
+    index = pools.find_stale_spare(tables, run, link)
+    if index:
+        attempts.drop_spare(tables, tables.nodes[index].owner)
+        push_task(tables, 0, kinds.EMPTY_POOL, run, link)
 
 
 @jit_entry_point
@@ -96,14 +107,17 @@ def add_initial_inputs(tables: Tables, run: int, inputs: Records, time_ns: int) 
 
 @jit_entry_point
 def change_pools(tables: Tables, run: int, link_indices: Records, change: int, time_ns: int) -> int:
-    """Add `run` to the pools of these links at `time_ns`, or with a `change` of -1 remove it. Return for how many."""
+    """Add `run` to the pools of these links at `time_ns`, or with a `change` of -1 remove it. Return for how many.
+
+    With a `change` of 0 it stays, and its stale spares are dropped at `time_ns`.
+    """
     for count in range(len(link_indices)):
         if not has_headroom(tables):
             return count
         link = link_indices[count]
         tables.links[link].pool_count += change
-        if change > 0:
-            schedule_event(tables, time_ns, kinds.JOIN_POOL, run, link)
+        if change >= 0:
+            schedule_event(tables, time_ns, kinds.JOIN_POOL if change else kinds.EMPTY_POOL, run, link)
         else:
             push_task(tables, 0, kinds.FILL_POOL, link, 0)
     return len(link_indices)

@@ -35,23 +35,24 @@ FOLLOW_FRAME_EDGES: Final = 3
 FRAME_OUTPUT: Final = 4
 BOOK_ROUTE: Final = 5
 JOIN_POOL: Final = 6
-FIRST_ATTEMPT_KIND: Final = 7
-BEGIN_ATTEMPT: Final = 7
-CLAIM_STOP: Final = 8
-START_ROUTE: Final = 9
-ORDER_PAIRS: Final = 10
-REQUEST: Final = 11
-END_TIME_SLICE: Final = 12
-CUTOFF: Final = 13
-ABORT: Final = 14
-DROP_SPARE: Final = 15
-END_ROUND: Final = 16
-FIRST_DEVICE_KIND: Final = 17
-BIRTH: Final = 17
-HERALD: Final = 18
-RELEASE_SLOTS: Final = 19
-WAKE_WAITERS: Final = 20
-FILL_POOL: Final = 21
+EMPTY_POOL: Final = 7
+FIRST_ATTEMPT_KIND: Final = 8
+BEGIN_ATTEMPT: Final = 8
+CLAIM_STOP: Final = 9
+START_ROUTE: Final = 10
+ORDER_PAIRS: Final = 11
+REQUEST: Final = 12
+END_TIME_SLICE: Final = 13
+CUTOFF: Final = 14
+ABORT: Final = 15
+DROP_SPARE: Final = 16
+END_ROUND: Final = 17
+FIRST_DEVICE_KIND: Final = 18
+BIRTH: Final = 18
+HERALD: Final = 19
+RELEASE_SLOTS: Final = 20
+WAKE_WAITERS: Final = 21
+FILL_POOL: Final = 22
 
 # How a route of several hops is claimed.
 WINDOW: Final = 0
@@ -96,11 +97,12 @@ ROUTE: Final = _define_record(
 STOP: Final = _define_record(int32="processor link", float64="werner_parameter")
 # The `first_` fields are the offsets of the run's segments in the arrays that all runs share.
 # Unless `coherence_ns` is 0, the kernel follows the states of its pairs, and sums its operations' fidelities.
+# Its attempts take only spares that were born after `pool_start_ns`, the time of its last barrier.
 RUN: Final = _define_record(
     "number version operation_count executions execution_path_ns rank_limit allowance_ns defers_corrections "
     "tracking_worker first_row first_edge first_route first_stop first_frame_node first_frame_edge frame_node_count "
     "is_sequential cutoff_ns max_age_ns row_count route_count unleased open_paths attempt_count join_count "
-    "busy_until_ns is_faulted",
+    "busy_until_ns is_faulted has_barriers pool_start_ns",
     float64="coherence_ns min_fidelity fidelity_sum",
 )
 

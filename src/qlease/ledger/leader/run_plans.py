@@ -15,6 +15,7 @@ from qlease.protocol.ledger_api import FailProgram
 from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns
 from qlease.protocol.program_codec import FIRST_PART_SECTION, FRAME_SECTION, has_frame
 from qlease.protocol.reports import Lease, PartPlan, RunPlan
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 
 # A program with a deadline goes ahead of others by at least the first value, and by up to the second when it is late.
 DEADLINE_LEAD_RANGE_NS = (80 * MILLISECOND, 400 * MILLISECOND)
@@ -138,4 +139,5 @@ class PlanBuilder:
             pair_noise=compiled.demand.pair_noise,
             lifetime_ns=min(program.history.testbed.lifetime_ns, _MAX_LIFETIME_NS),
             has_deadline=compiled.demand.deadline_s is not None,
+            has_barriers=compiled.demand.barrier_ns > 0 and self._state.layout.protocol_version >= RELEASE_0_8_VERSION,
         )
