@@ -5,9 +5,13 @@ import random
 import numpy as np
 import pytest
 
+from qlease import InvalidInputError
+from qlease.compiler.source import parse_source
+from qlease.model.circuit import Gate
 from tests.client.libraries.distributions import SHOTS, draw_unitary
 
 qml = pytest.importorskip("pennylane")
+export_operations = pytest.importorskip("qlease.client.libraries.pennylane_export").export_operations
 
 ONE_ANGLE_NAMES = (
     "RX RY RZ PhaseShift U1 CRX CRY CRZ ControlledPhaseShift CPhaseShift00 CPhaseShift01 CPhaseShift10 IsingXX IsingYY "
@@ -188,3 +192,42 @@ def test_matrix_replaces_a_wrong_diagonalization(cluster):
 
 def test_gate_whose_decomposition_raises_runs_as_its_matrix(cluster):
     assert_simulated_results(cluster, [qml.pow(qml.exp(qml.X(0) @ qml.Y(1), 0.3j), 2)], [qml.probs()])
+
+
+@pytest.mark.parametrize(
+    ("gate", "max_two_qubit_count"),
+    [
+        (qml.MultiControlledX([1, 2, 3, 4], work_wires=[0]), 24),
+        (qml.adjoint(qml.MultiControlledX([1, 2, 3, 4], work_wires=[0])), 24),
+        (qml.ctrl(qml.RZ(1.3, 4), range(4)), 24),
+        (qml.ctrl(qml.RY(1.3, 6), range(6)), 96),
+        (qml.ctrl(qml.Z(6), range(6)), 200),
+        (qml.GroverOperator(range(1, 7), work_wires=[0]), 72),
+    ],
+    ids=lambda value: getattr(value, "name", None),
+)
+def test_gate_with_work_wires_keeps_its_decomposition(cluster, gate, max_two_qubit_count):
+    circuit = parse_source(export_operations([gate], range(7), can_add_wires=False))
+    assert sum(kind in (Gate.CX, Gate.CZ) for kind in circuit.gates) <= max_two_qubit_count
+    layer = [qml.RY(2.5, wire) for wire in range(7)]
+    assert_simulated_results(cluster, [*layer, gate, *layer], [qml.probs(range(7))])
+
+
+@pytest.mark.parametrize("wrap_gate", [lambda gate: gate, qml.adjoint])
+@pytest.mark.parametrize(
+    "gate",
+    [
+        qml.PauliRot(0.9, "XYZIXYZ", [3, 0, 1, 2, 6, 5, 4]),
+        qml.exp(2 * qml.pauli.string_to_pauli_word("XYZZXYZ"), 0.4j),
+        qml.evolve(qml.pauli.string_to_pauli_word("YYZZXYZ"), 0.4),
+    ],
+    ids=lambda gate: gate.name,
+)
+def test_wide_pauli_rotation_is_compared_without_its_dense_matrix(cluster, monkeypatch, gate, wrap_gate):
+    layer = draw_layer(random.Random(0), range(7))
+    assert_simulated_results(cluster, [*layer, wrap_gate(gate), *layer], [qml.probs(range(7))])
+    monkeypatch.setattr(type(gate), "matrix", None)
+    assert "cx " in export_operations([wrap_gate(gate)], range(7), can_add_wires=False)
+    monkeypatch.setattr(type(gate), "decomposition", lambda gate: [qml.X(0)])
+    with pytest.raises(InvalidInputError):
+        export_operations([gate], range(7), can_add_wires=False)

@@ -64,6 +64,11 @@ def format_state(state: Matrix, indices: Sequence[int]) -> str:
     return format_matrix(np.linalg.qr(np.reshape(state, (-1, 1)), mode="complete")[0], indices)
 
 
+def list_operands(text: str) -> set[int]:
+    """Return the indices of the qubits that `text` acts on."""
+    return set(map(int, _OPERAND.findall(text)))
+
+
 class GateChecker:
     """`columns` has the values of each symbol of the circuit, by the symbol's name."""
 

@@ -1,4 +1,4 @@
-"""Exports a PennyLane tape. The decomposition of a gate is used only if `default.qubit` gives the same state."""
+"""Exports a PennyLane tape. The decomposition of a gate is used only if its matrix gives the same state."""
 
 from collections.abc import Iterable, Sequence
 from functools import partial
@@ -6,10 +6,10 @@ from typing import Any
 
 import numpy as np
 import pennylane as qml
-from pennylane.devices.qubit import apply_operation
 from pennylane.io.to_openqasm import OPENQASM_GATES
 from pennylane.operation import Operator, StatePrepBase
-from pennylane.ops import Conditional, MidMeasure
+from pennylane.ops import Adjoint, Conditional, Evolution, Exp, MidMeasure
+from scipy.sparse.linalg import expm_multiply
 
 from qlease.client.libraries.conversion import convert_library_errors
 from qlease.client.libraries.gate_check import (
@@ -20,11 +20,15 @@ from qlease.client.libraries.gate_check import (
     format_header,
     format_matrix,
     format_state,
+    list_operands,
 )
+from qlease.compiler import limits
 from qlease.compiler.gates.factor import Matrix
 from qlease.model.errors import InvalidInputError
 
 DEFERRAL_ADVICE = 'the QNode\'s `mcm_method="deferred"` replaces measurements by gates on further wires'
+# PennyLane's default buffer has 1 GiB, and takes 0.2 s to fill.
+_SPARSE_BUFFER_BYTES = 2**20
 
 
 def export_operations(operations: Iterable[Operator], wires: Sequence[Any], can_add_wires: bool) -> str:
@@ -90,16 +94,14 @@ class _Exporter:
     def _format_gate(self, operation: Operator) -> str:
         indices, is_state = self._list_indices(operation.wires), isinstance(operation, StatePrepBase)
         try:
-            parts = _decompose_gate(operation)
-            text = "".join(map(self.format_operation, parts))
+            text = "".join(map(self.format_operation, _decompose_gate(operation)))
         except InvalidInputError:
             if not (operation.has_matrix or is_state) or len(indices) > MAX_CHECKED_QUBITS:
                 raise
         else:
             # A work wire starts in state 0, or in any state, and is restored.
-            work_wires = qml.wires.Wires.all_wires([operation.wires, *(part.wires for part in parts)])[len(indices) :]
-            zero_count = len(work_wires) + is_state * len(indices)
-            all_indices = [*indices, *self._list_indices(work_wires)]
+            work_indices = sorted(list_operands(text).difference(indices))
+            zero_count, all_indices = len(work_indices) + is_state * len(indices), [*indices, *work_indices]
             if self._checker.is_exact(text, all_indices, partial(_apply_gate, operation), zero_count=zero_count):
                 return text
         return (
@@ -119,8 +121,25 @@ def _apply_gate(operation: Operator, point: Point, state: Matrix) -> Matrix | No
         return np.kron(_compute_state(operation), np.eye(1, state.size >> len(operation.wires))[0])
     if not operation.has_matrix:
         return None
-    mapped = operation.map_wires({wire: index for index, wire in enumerate(operation.wires)})
-    return np.asarray(apply_operation(mapped, state))
+    # One column for each basis state of the work wires.
+    columns = state.reshape(2 ** len(operation.wires), -1)
+    if len(operation.wires) > limits.MAX_MATRIX_QUBITS and (exponent := _find_pauli_exponent(operation)) is not None:
+        # PennyLane takes seconds for the dense matrix of a `PauliRot` on 10 wires.
+        sparse_exponent = exponent.to_mat(operation.wires, format="csr", buffer_size=_SPARSE_BUFFER_BYTES)
+        return np.asarray(expm_multiply(sparse_exponent, columns))
+    return np.asarray(operation.matrix() @ columns)
+
+
+def _find_pauli_exponent(operation: Operator) -> Any:
+    """Return the `PauliSentence` whose exponential is `operation`, or None. A subclass may have another matrix."""
+    if isinstance(operation, Adjoint):
+        exponent = _find_pauli_exponent(operation.base)
+        return None if exponent is None else -1 * exponent
+    if type(operation) is qml.PauliRot:
+        return 1j * complex(operation.data[0]) * operation.generator().pauli_rep
+    if type(operation) in (Exp, Evolution) and operation.base.pauli_rep is not None:
+        return complex(operation.coeff) * operation.base.pauli_rep
+    return None
 
 
 def _compute_state(preparation: StatePrepBase) -> Matrix:
