@@ -2,6 +2,7 @@
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 from qiskit import QuantumCircuit
 from qiskit.circuit import Parameter, ParameterVector
@@ -39,6 +40,8 @@ def test_zero_dimensional_array_is_no_column():
         lambda frame: list(frame.itertuples(index=False)),
         lambda frame: [frame.iloc[0], frame.iloc[1][::-1]],
         lambda frame: frame.to_dict("records"),
+        pa.table,
+        pa.RecordBatch.from_pandas,
         lambda frame: {(PHI, THETA): frame},
     ],
 )
@@ -50,3 +53,10 @@ def test_rows_with_names_are_bound_by_name(convert_frame):
         order_parameter_values(circuit, convert_frame(frame.rename(columns=str.title)))
     unnamed = pd.DataFrame(frame.to_numpy()).to_records(index=False)
     assert order_parameter_values(circuit, unnamed) == {"phi": (1, 2), "theta": (3, 4)}
+
+
+def test_record_without_dimensions_is_one_point():
+    circuit = QuantumCircuit(1)
+    circuit.r(THETA, PHI, 0)
+    record = np.genfromtxt(["theta,phi", "1,2"], delimiter=",", names=True)
+    assert order_parameter_values(circuit, record) == {"phi": (2,), "theta": (1,)}

@@ -94,7 +94,15 @@ def _read_named_rows(rows: Any, names: list[str]) -> Columns | None:
     """Return the columns of rows whose fields have the names of parameters, or None if the fields have no such name."""
     if hasattr(rows, "to_records"):
         rows = rows.to_records(index=False)
-    if not isinstance(rows, Sequence) and not getattr(getattr(rows, "dtype", None), "names", None):
+    if getattr(getattr(rows, "dtype", None), "names", None):
+        # `numpy.genfromtxt` returns an array without dimensions for one row.
+        rows = rows.reshape(-1)
+    elif hasattr(rows, "schema") and hasattr(rows, "__arrow_c_stream__"):
+        # A table of Arrow or Polars.
+        import pyarrow as pa
+
+        rows = pa.table(rows).to_pylist()
+    elif not isinstance(rows, Sequence):
         return None
     folded_names = set(map(str.casefold, names))
     field_names = [_list_field_names(row) for row in rows]
