@@ -249,3 +249,13 @@ def test_operator_reads_parts_of_registers(cluster, name):
         expected |= {bit: function(*(left, right)[:operand_count]) >> index & 1 for index, bit in enumerate(outputs)}
     counts = cluster.submit(circuit, shots=1).result().counts
     assert qlease.convert_counts(circuit, counts).get_counts(list(expected)) == {tuple(expected.values()): 1}
+
+
+@pytest.mark.parametrize("control_state", range(4))
+def test_controlled_box_with_symbols_keeps_its_control_state(cluster, control_state):
+    """pytket's `symbol_substitution` resets the control state of a `QControlBox` to all ones."""
+    rotation = Op.create(OpType.Ry, sympy.Symbol("t"))
+    circuit = Circuit(3).H(0).H(1).add_gate(boxes.QControlBox(rotation, 2, control_state), [0, 1, 2]).measure_all()
+    (counts,) = cluster.submit_batch(circuit, {"t": [1]}, shots=200, ideal=True).result().counts
+    outcomes = set(qlease.convert_counts(circuit, counts).get_counts())
+    assert outcomes == {(*bits, state == control_state) for state, bits in enumerate(BIT_PAIRS)}

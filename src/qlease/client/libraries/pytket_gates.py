@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 import sympy
 from pytket import Circuit, OpType
-from pytket.circuit import Op, StatePreparationBox
+from pytket.circuit import Op, QControlBox, StatePreparationBox
 from pytket.passes import AutoRebase, RemoveRedundancies
 
 from qlease.client.libraries.expressions import format_expression, is_polynomial
@@ -110,11 +110,22 @@ def _build_template(gate_type: OpType, qubit_count: int, angle_count: int) -> tu
 
 
 def _apply_operation(operation: Op, point: Point, state: Matrix) -> Matrix | None:
-    circuit = Circuit(state.ndim).add_gate(operation, list(range(state.ndim)))
-    if point:
-        circuit.symbol_substitution({symbol: point[str(symbol)] for symbol in operation.free_symbols()})
+    circuit = Circuit(state.ndim).add_gate(_substitute_symbols(operation, point), list(range(state.ndim)))
     try:
         return np.asarray(circuit.get_unitary() @ state.ravel())
     except RuntimeError:
         # A box may hold a reset.
         return None
+
+
+def _substitute_symbols(operation: Op, point: Point) -> Op:
+    if not operation.free_symbols():
+        return operation
+    if isinstance(operation, QControlBox):
+        # pytket's substitution resets the control state to all ones.
+        return QControlBox(
+            _substitute_symbols(operation.get_op(), point), operation.get_n_controls(), operation.get_control_state()
+        )
+    circuit = Circuit(operation.n_qubits).add_gate(operation, list(range(operation.n_qubits)))
+    circuit.symbol_substitution({symbol: point[str(symbol)] for symbol in operation.free_symbols()})
+    return circuit.get_commands()[0].op
