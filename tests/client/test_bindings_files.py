@@ -143,6 +143,8 @@ def test_invalid_json_file_is_not_read_as_a_table(tmp_path, text, message):
         ("a;b;note\n0,5;2;\n0,25;5;\n0,75;7;Summe\n", "Summe"),
         ("run,a,b\nx,1,2\ny,3,5\nSubtotal,4,7\nz,1,1\n", "Subtotal"),
         ("run,a,b\nx,1,2\ny,3,5\nTotal of 2 runs,4,7\n", "Total of 2 runs"),
+        ("run,a,b\nx,1,2\ny,3,5\nSum of a,4,7\nCount,2,2\n", "Sum of a"),
+        ("run,a,b\nx,1,2\ny,3,5\nΣ,4,7\n", "Σ"),
         (",a,b\n0,1,2\n1,3,5\nAll,4,7\n", "All"),
         ("run,a,b\nr1,1.004,2\nr2,3,5\nKeskiarvo,2.00,3.50\n", "Keskiarvo"),
         (pd.DataFrame({"run": ["x", "y", "Total"], "a": [1, 3, 4], "b": [2, 5, 7]}).to_json(), "Total"),
@@ -161,3 +163,10 @@ def test_point_that_resembles_a_summary_in_one_way_runs(tmp_path, labels, last):
     rows = (f"{label},{value},{value}\n" for label, value in zip(labels.split(","), (1, 2, last), strict=True))
     (tmp_path / "points").write_text("note,a,b\n" + "".join(rows))
     assert build_batch_submission(SOURCE, tmp_path / "points").bindings["a"] == (1, 2, last)
+
+
+@pytest.mark.parametrize("labels", ["0,pi/3,2pi/3,pi", "0,π/3,2π/3,π", "\u03c3+,\u03c3-,x,y"])
+def test_point_that_is_labeled_with_a_symbol_runs(tmp_path, labels):
+    rows = (f"{label},{value},{value}\n" for value, label in enumerate(labels.split(",")))
+    (tmp_path / "points").write_text("note,a,b\n" + "".join(rows))
+    assert build_batch_submission(SOURCE, tmp_path / "points").bindings["a"] == (0, 1, 2, 3)
