@@ -84,7 +84,7 @@ def migrate_program(encoded: bytes) -> PackedBlob:
     program = _program_decoder.decode(msgspec.msgpack.encode(fields | {"circuit": circuit_fields}))
     # The source keeps the form of release 0.6.0, so that every release replays the entry to the same row.
     graph = replace(_reduce_graph(program.graph), frame=program.graph.frame)
-    return _pack_program(program, msgspec.msgpack.encode(asdict(program) | {"circuit": stored_circuit, "graph": graph}))
+    return _pack_program(program, msgspec.msgpack.encode(replace(program, circuit=stored_circuit, graph=graph)))
 
 
 def has_frame(blob: Blob) -> bool:
