@@ -9,8 +9,18 @@ That assumed equal programs, and [gave them one placement](bugs/batch-shared-fir
 | A sequence for each distinct circuit | All must fit the data qubits and the running limit at once. Two pinned circuits that each fill their processors could never be admitted, although they can run in turn. |
 | Each sequence has a plan for every distinct demand, and reserves their union | Planning time grows with sequences times distinct demands. |
 
-The last keeps a batch of equal programs as it was. Its cost is bounded by the existing budget of 2,048 planned edges, which now counts every distinct demand, and a demand with
-the parts and edges of a larger one only measures that one's placement.
+The last keeps a batch of equal programs as it was. A demand with the parts and edges of a larger one only measures that one's placement.
+
+Counting every distinct demand toward the budget of 2,048 planned edges was a mistake: it left 128 different circuits [one sequence](bugs/many-circuits-got-one-sequence.md).
+Beyond the budget, only the first sequence now has every plan. Each other begins with one of the longest circuits, and the rest are divided by their nominal durations and planned where they go.
+The checks use the resulting plans, so a poor division costs time but no deadline. Giving all circuits of a sequence the same processors would plan faster, but lengthen their routes.
+
+| 128 circuits on `reference` | Least `deadline_s` in 0.7.0 | With one budget | With sparse sequences |
+|---|---|---|---|
+| Equal chains of 10 parts | 2.48 | 2.48 | 2.48 |
+| The same, with different local gates | 2.48 | 51.7 | 2.51 |
+| Complete graphs of 6 parts, with different local gates | 1.62 | 24.7 | 1.63 |
+| Random graphs of 20 parts | 429 while idle | 57.4 | 14.2 |
 
 A reservation has the maximum of its plans' data qubits on each processor, the sum of their work on each resource, and their highest utilization and delay factor.
 The mean utilization would be tighter, but it hides 100 short programs that saturate one link behind one long program on another.

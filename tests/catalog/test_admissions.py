@@ -57,7 +57,7 @@ def test_admissions_hold_their_memory_while_they_are_renewed():
     assert cluster.get_status().running_count == 1
 
 
-def test_admission_does_not_lapse_while_it_is_planned(monkeypatch):
+def create_cluster_that_plans_for_4_s(monkeypatch):
     def plan_slowly(program):
         end_ns = cluster.simulator.time_ns + 4 * SECOND
         while cluster.simulator.time_ns < end_ns:
@@ -69,9 +69,22 @@ def test_admission_does_not_lapse_while_it_is_planned(monkeypatch):
     plan_admission = admission.plan_admission
     monkeypatch.setattr(admission, "plan_admission", plan_slowly)
     monkeypatch.setattr(scheduler, "MICROSECOND", SECOND // 100)
+    return cluster
+
+
+def test_admission_does_not_lapse_while_it_is_planned(monkeypatch):
+    cluster = create_cluster_that_plans_for_4_s(monkeypatch)
     cluster.admit_program()
     cluster.run_for(1)
     assert cluster.get_status().running_count == 1
+
+
+def test_planning_uses_none_of_a_deadline(monkeypatch):
+    cluster = create_cluster_that_plans_for_4_s(monkeypatch)
+    demand = build_demand(remote_count=20, pinned=(0, 1), deadline_s=3.0)
+    cluster.call(AdmitBatch(build_request().members, "user", [demand]), list)
+    cluster.run_for(0.1)
+    assert cluster.get_status().running_count == len(MEMBER_IDS)
 
 
 def test_programs_that_wait_for_sampling_count_toward_the_quota_and_the_backlog_of_a_new_leader():

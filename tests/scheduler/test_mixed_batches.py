@@ -1,5 +1,8 @@
 """A batch of different circuits is admitted by all of them, whatever their order."""
 
+import re
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,8 +10,12 @@ from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.placement_check import describe_placement_defect
 from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.model.time_units import SECOND
+from qlease.scheduler.admission import batch_planner
 from qlease.scheduler.performance.network import Network
-from tests.scheduler.demands import build_demand, list_chain_edges
+from qlease.scheduler.placement.load_aware import LoadAwarePolicy
+from qlease.scheduler.reservations.program import ScheduledProgram
+from tests.scheduler.demands import build_demand, list_chain_edges, list_complete_edges
+from tests.scheduler.steps import run_steps
 from tests.scheduler.test_admission import SMALL, Scheduler
 from tests.scheduler.test_batch_admission import admit_demands
 
@@ -100,3 +107,73 @@ def test_program_table_rejects_the_plan_of_another_demand():
     first, second = admit_demands(scheduler, "ada", [TINY, build_demand(list_chain_edges(3))])
     with pytest.raises(AssertionError, match="another demand's plan"):
         scheduler.table.set_plan(second, first.plan)
+
+
+def admit_with_named_deadline(scheduler, demands):
+    """Raise the deadline to what each refusal names, and return the programs."""
+    deadline_s = 0.01
+    for _ in range(4):
+        try:
+            return admit_demands(scheduler, "ada", set_deadline(deadline_s, *demands))
+        except ProgramRefusedError as error:
+            assert not isinstance(error, OverloadedError), error.message
+            deadline_s = float(re.search(r"needs? ([0-9.]+) s", error.message)[1])
+    raise AssertionError(f"deadline_s = {deadline_s} was refused")
+
+
+@pytest.mark.parametrize("program_count", [1, 2, 5])
+@pytest.mark.parametrize("remote_count", [10, 25, 60, 150])
+def test_idle_testbed_admits_the_deadline_that_a_refusal_names(program_count, remote_count):
+    scheduler = Scheduler(replace(FULL, success_probability=0.005))
+    demand = build_demand(remote_count=remote_count, depth=remote_count, qubit_count=1, pinned=(0, 3))
+    admit_with_named_deadline(scheduler, [demand] * program_count)
+
+
+def list_similar_demands(count):
+    demand = replace(build_demand(list_chain_edges(10), remote_count=9, qubit_count=1), local_path_ns=SECOND)
+    return [replace(demand, operation_count=demand.operation_count + index) for index in range(count)]
+
+
+def test_circuits_that_differ_by_local_gates_get_the_deadline_of_equal_ones():
+    demands = list_similar_demands(48)
+    equal, different = (admit_with_named_deadline(Scheduler(), items)[0] for items in (demands[-1:] * 48, demands))
+    assert different.demand.deadline_s < 1.1 * equal.demand.deadline_s
+
+
+def test_new_leader_measures_each_waiting_circuit_a_few_times(monkeypatch):
+    def count_placement(network, demand, placement):
+        measured.append(demand)
+        return measure_placement(network, demand, placement)
+
+    earlier, scheduler = Scheduler(max_running_programs=24), Scheduler(max_running_programs=24)
+    for program in admit_demands(earlier, "ada", set_deadline(10.0, *list_similar_demands(48))):
+        restored = ScheduledProgram(program.id, program.user, program.demand, program.admitted_at_s)
+        restored.plan, restored.acknowledged_count = program.plan if program.is_running else None, 0
+        scheduler.dispatcher.add_program(restored, program.state)
+    measured, measure_placement = [], batch_planner.measure_placement
+    monkeypatch.setattr(batch_planner, "measure_placement", count_placement)
+    run_steps(scheduler.dispatcher.dispatch_programs(earlier.time_s))
+    assert [len(program.sequence) for program in scheduler.table.programs.values()] == [2] * 48
+    assert len(measured) <= 48
+    run_all_programs(scheduler)
+
+
+def test_circuits_on_the_same_parts_are_admitted_by_their_union(monkeypatch):
+    def count_choice(policy, request):
+        requests.append(request)
+        return choose_processors(policy, request)
+
+    random, scheduler, requests, choose_processors = Random(0), Scheduler(), [], LoadAwarePolicy.choose_processors
+    monkeypatch.setattr(LoadAwarePolicy, "choose_processors", count_choice)
+    demands = [build_demand(sorted(random.sample(list_complete_edges(6), 10)), qubit_count=(1,) * 6) for _ in range(40)]
+    programs = [ScheduledProgram(str(index), "ada", demand, 0.0) for index, demand in enumerate(demands)]
+    run_steps(scheduler.admission.admit_program(*programs))
+    assert (len(requests), len(scheduler.table.programs)) == (2, 40)
+
+
+def test_circuit_without_a_route_is_named_if_the_union_is_infeasible():
+    scheduler, random = Scheduler(TestbedSpec(processor_count=7, links=tuple(list_chain_edges(6)))), Random(0)
+    graphs = [*(sorted(random.sample(list_complete_edges(6), 10)) for _ in range(40)), [(0, 6)]]
+    demands = [build_demand(edges, qubit_count=1, pinned=tuple(range(7))) for edges in graphs]
+    with pytest.raises(ProgramRefusedError, match=r"sources\[40\]: no route joins processor 0 to processor 6"):
+        admit_demands(scheduler, "ada", demands)

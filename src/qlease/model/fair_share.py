@@ -72,14 +72,17 @@ class FairQueue(Generic[Item]):
     def count_items(self, user: str) -> int:
         return len(self._waiting[user].requests) if user in self._waiting else 0
 
-    def push_item(self, user: str, item: Item, cost: float, weight: float = 1.0) -> None:
-        """Queue `item` with its estimated `cost`. `weight` replaces the user's earlier weight."""
+    def push_item(self, user: str, item: Item, cost: float, weight: float = 1.0, *, is_next: bool = False) -> None:
+        """Queue `item` with its estimated `cost`, if it `is_next` before the user's others.
+
+        `weight` replaces the user's earlier weight.
+        """
         if user not in self._waiting:
             self._waiting[user] = self._take_idle_account(user)
         account = self._waiting[user]
         account.weight = weight
         account.waiting_cost += cost
-        account.requests.append((item, cost))
+        account.requests.insert(0 if is_next else len(account.requests), (item, cost))
         self._item_count += 1
 
     def pop_item(self, is_eligible: Callable[[str], bool] = lambda user: True) -> Item | None:

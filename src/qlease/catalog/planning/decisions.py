@@ -117,12 +117,15 @@ class DecisionQueue:
     def _admit_program(
         self, programs: Sequence[ScheduledProgram], callback: Callable[[ProgramRefusedError | None], None]
     ) -> Steps[None]:
-        reconciler, first, now_s = self._reconciler, programs[0], self._reconciler.read_time_s()
-        for program in programs:
-            program.admitted_at_s = now_s
+        reconciler, first = self._reconciler, programs[0]
+        self._set_admission_time(programs)
         try:
             with self._record_refusals(first.user):
-                yield from self._admission.admit_program(*programs)
+                for _ in self._admission.admit_program(*programs):
+                    yield
+                    if first.demand.deadline_s is not None:
+                        # A deadline counts from the program's creation, so planning uses none of it.
+                        self._set_admission_time(programs)
         except ProgramRefusedError as error:
             callback(error)
         else:
@@ -130,6 +133,12 @@ class DecisionQueue:
             if len(programs) > 1 or (not first.is_running and reconciler.dispatcher.is_interactive(first)):
                 reconciler.request_dispatch()
             callback(None)
+
+    def _set_admission_time(self, programs: Sequence[ScheduledProgram]) -> None:
+        now_s = self._reconciler.read_time_s()
+        self._reconciler.dispatcher.advance_time(now_s)
+        for program in programs:
+            program.admitted_at_s = now_s
 
     def _estimate_program(
         self, user: str, demand: Demand, callback: Callable[[AdmissionEstimate | ProgramRefusedError], None]

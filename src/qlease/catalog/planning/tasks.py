@@ -7,6 +7,8 @@ from qlease.model.fair_share import FairQueue
 from qlease.model.steps import Steps, advance_task
 
 _FAST_STEP_COUNT = 8
+# After this many steps a task of the slow lane lets other users' tasks run. A batch can take thousands.
+_SLOW_STEP_COUNT = 128
 
 
 class _Task(NamedTuple):
@@ -30,7 +32,7 @@ class TaskQueue:
         self._urgent: deque[_Task] = deque()
         self._slow: FairQueue[_Task] = FairQueue()
         self._slow_task: _Task | None = None
-        self._fast_step_count = self._turn_count = 0
+        self._fast_step_count = self._slow_step_count = self._turn_count = 0
 
     def __len__(self) -> int:
         return self.count_prompt_tasks() + len(self._slow) + (self._slow_task is not None)
@@ -92,6 +94,10 @@ class TaskQueue:
         if task is None:
             return False
         self._slow.charge_user(task.user, 1.0)
-        if not advance_task(task.steps):
-            self._slow_task = None
+        self._slow_step_count += 1
+        is_unfinished = advance_task(task.steps)
+        if not is_unfinished or self._slow_step_count >= _SLOW_STEP_COUNT:
+            self._slow_task, self._slow_step_count = None, 0
+            if is_unfinished:
+                self._slow.push_item(task.user, task, 1.0, is_next=True)
         return True

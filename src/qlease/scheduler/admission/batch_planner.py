@@ -27,7 +27,8 @@ from qlease.scheduler.reservations.table import ProgramTable
 
 # A batch gets no further sequences once it needs at most this share of the time that its deadline leaves.
 _SUFFICIENT_TIME_SHARE = 0.25
-# The plans of one batch have at most this many edges in all, which bounds the time that planning takes.
+# This many edges bound the time that planning takes. If a plan for every demand in every sequence would have more, the
+# sequences are *sparse*: all but the first begin with one demand, and then get plans for an equal share of the others.
 _MAX_PLANNED_EDGE_COUNT = 2048
 
 # The plans with which one sequence can run programs. A demand that does not fit its data qubits is missing.
@@ -69,15 +70,16 @@ class BatchPlanner:
         allowed_qubits: IntArray,
         held_plans: Mapping[ScheduledProgram, SequencePlans] | None = None,
         *,
-        is_idle: bool = False,
+        idle_plans: SequencePlans | None = None,
     ) -> Steps[list[SequencePlans]]:
-        """Return the plans of sequences that can run together, beside the present programs unless `is_idle`.
+        """Return the plans of sequences that can run together, beside the present programs.
 
-        The batch has further programs, which begin the sequences with `held_plans`.
+        With `idle_plans`, which has each demand's plan on an idle testbed, they are for that instead.
+        The batch has further programs, which begin the sequences with `held_plans`. Those may get further plans.
         """
         demands, held_plans = list(dict.fromkeys(program.demand for program in programs)), held_plans or {}
         load, free, max_count = Load(network), network.data_qubits, self._capacity.running_limit
-        if not is_idle:
+        if idle_plans is None:
             free, max_count = self._compute_spare_capacity(held_plans)
             for program in self._table.list_running():
                 assert program.plan is not None
@@ -87,10 +89,19 @@ class BatchPlanner:
         if demands[0].sequential_batch_id:
             max_count = min(max_count, int(not held_plans))
         free, sequences = np.minimum(free, allowed_qubits), list[SequencePlans]()
-        competing_load = Load(network) if is_idle else self._table.running_load
-        own_load, edge_count = Load(network), sum(max(len(demand.edges), 1) for demand in demands)
-        for program in programs[: min(max_count, max(_MAX_PLANNED_EDGE_COUNT // edge_count, 1))]:
-            if not (plans := (yield from self.plan_demands(network, program.affinity_id, demands, load, free))):
+        competing_load = Load(network) if idle_plans else self._table.running_load
+        own_load, max_count = Load(network), min(max_count, len(programs))
+        is_sparse = _is_sparse(demands, max_count + len(held_plans))
+        max_count = min(max_count, max(_MAX_PLANNED_EDGE_COUNT // max(map(_count_edges, demands)), 1))
+        longest = sorted((program.demand for program in programs), key=self._guard.estimate_nominal_s, reverse=True)
+        for program, demand in zip(programs[:max_count], longest, strict=False):
+            planned, known_plans = demands, {}
+            if is_sparse and (sequences or held_plans):
+                planned = [demand]
+            elif is_sparse and idle_plans:
+                planned, known_plans = demands[:1], idle_plans
+            plans = known_plans | (yield from self.plan_demands(network, program.affinity_id, planned, load, free))
+            if not plans:
                 break
             # A plan that the batch's own load keeps from starting would only reserve a part of the running limit.
             footprint = max((plan.footprint for plan in plans.values()), key=lambda item: item.link_work_s)
@@ -102,10 +113,22 @@ class BatchPlanner:
             load.add_footprint(footprint, 1.0)
             _subtract_qubits(free, _merge_qubits(plans))
             if len(sequences).bit_count() == 1 and self._is_sufficient(
-                [*held_plans, *programs], [*held_plans.values(), *sequences], len(held_plans), competing_load
+                [*held_plans, *programs], [*held_plans.values(), *sequences], len(held_plans), competing_load, is_sparse
             ):
                 break
             yield
+        if is_sparse:
+            times_s = [item.remaining_fraction * self._guard.estimate_nominal_s(item.demand) for item in held_plans]
+            times_s += map(self._guard.estimate_nominal_s, longest[: len(sequences)])
+            shares = self._divide_demands(longest[len(sequences) :], times_s)
+            for program, plans, share in zip(
+                [*held_plans, *programs], [*held_plans.values(), *sequences], shares, strict=False
+            ):
+                if missing := [demand for demand in share if demand not in plans]:
+                    own, first_plan = _merge_qubits(plans), next(iter(plans.values()))
+                    free[own.processors] += own.qubit_counts
+                    plans |= yield from self.plan_demands(network, program.affinity_id, missing, load, free, first_plan)
+                    _subtract_qubits(free, _merge_qubits(plans))
         return sequences
 
     def plan_demands(
@@ -165,7 +188,11 @@ class BatchPlanner:
             return
         demands = list(dict.fromkeys(other.demand for other in others))
         held_plans: dict[ScheduledProgram, SequencePlans] = {}
+        is_sparse = _is_sparse(demands, len(holders) + len(others))
         for holder, plan in holders.items():
+            if is_sparse and held_plans:
+                held_plans[holder] = {holder.demand: plan}
+                continue
             free = self._subtract_unreserved_plans(self._guard.compute_unreserved_qubits(holder), held_plans)
             load = self._table.running_load
             held_plans[holder] = yield from self.plan_demands(network, holder.affinity_id, demands, load, free, plan)
@@ -218,10 +245,25 @@ class BatchPlanner:
             free[processors] -= (qubit_counts - self._guard.sum_data_qubits(own)[processors]).clip(min=0)
         return free.clip(min=0)
 
+    def _divide_demands(self, demands: Sequence[Demand], times_s: list[float]) -> list[list[Demand]]:
+        """Give each of `demands` in turn to the sequence with the least of `times_s`, by nominal durations."""
+        shares: list[list[Demand]] = [[] for _ in times_s]
+        for demand in demands if times_s else ():
+            shares[index := times_s.index(min(times_s))].append(demand)
+            times_s[index] += self._guard.estimate_nominal_s(demand)
+        return shares
+
     def _is_sufficient(
-        self, programs: Sequence[ScheduledProgram], sequences: Sequence[SequencePlans], held_count: int, load: Load
+        self,
+        programs: Sequence[ScheduledProgram],
+        sequences: Sequence[SequencePlans],
+        held_count: int,
+        load: Load,
+        is_sparse: bool,
     ) -> bool:
         members, duration_s = self._distribute_programs(programs, sequences, held_count, load)
+        # Until sparse sequences have their shares, the first has the other programs.
+        duration_s /= len(sequences) if is_sparse else 1
         reserve_s = max(
             estimate_reserve_s(self._network, plan.footprint, duration_s)
             + self._guard.sampling.compute_batch_wait_s(programs, demand)
@@ -270,6 +312,14 @@ class BatchPlanner:
             if least_times_s[row := demands[program.demand]] < np.inf:
                 add_program(program, int((compute_ends_s(own_s + work_s[row] > 0) + run_times_s[row]).argmin()))
         return members, float(compute_ends_s(own_s > 0).max())
+
+
+def _count_edges(demand: Demand) -> int:
+    return max(len(demand.edges), 1)
+
+
+def _is_sparse(demands: Sequence[Demand], sequence_count: int) -> bool:
+    return len(demands) > 1 and sequence_count * sum(map(_count_edges, demands)) > _MAX_PLANNED_EDGE_COUNT
 
 
 def _merge_qubits(plans: SequencePlans) -> DataQubits:

@@ -1,10 +1,12 @@
 """Accepts a program with a deadline only if it will meet it, and leaves the earlier deadlines attainable."""
 
 import copy
+import decimal
 import heapq
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import cache, partial
+from itertools import product
 
 import numpy as np
 
@@ -65,10 +67,11 @@ class DeadlineChecker:
         """The refusals on an idle testbed are permanent, so they omit the measured round trips, which can change."""
         network = self._network
         estimate_time_s = partial(estimate_run_time_s, network, load=Load(network))
-        needed_s = self._estimate_needed_s([self._guard.build_reservation(program, {footprint: 1})], estimate_time_s)
-        if needed_s > deadline_s:
+        reservations = [self._guard.build_reservation(program, {footprint: 1})]
+        if self._estimate_needed_s(reservations, estimate_time_s) > deadline_s:
+            needed_s = self._compute_admitted_deadline_s(reservations, estimate_time_s)
             raise ProgramRefusedError(
-                f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the program needs {needed_s:.3g} s "
+                f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the program needs {needed_s:g} s "
                 f"with a safety margin (dependency chain {footprint.chain_s:.3g} s, busiest link "
                 f"{(footprint.work_s * footprint.delay_factors).max(initial=0):.3g} s, "
                 f"lease window {estimate_lease_time_s(network, footprint):.3g} s, "
@@ -87,11 +90,11 @@ class DeadlineChecker:
         ]
         demands, count = dict.fromkeys(program.demand for program in programs), len(programs)
         waits_s = {demand: sampling.compute_batch_wait_s(programs, demand) for demand in demands}
-        needed_s = max(waits_s.values()) + self._estimate_needed_s(reservations, estimate_time_s)
-        if needed_s > deadline_s:
+        if max(waits_s.values()) + self._estimate_needed_s(reservations, estimate_time_s) > deadline_s:
+            needed_s = self._compute_admitted_deadline_s(reservations, estimate_time_s, max(waits_s.values()))
             raise ProgramRefusedError(
                 f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the {count} programs of the batch "
-                f"need {needed_s:.3g} s with a safety margin"
+                f"need {needed_s:g} s with a safety margin"
                 f"{self._describe_sampling_remedy(programs, needed_s - deadline_s)}"
             )
         for demand, wait_s in waits_s.items():
@@ -240,10 +243,21 @@ class DeadlineChecker:
         network, needed_s = self._network, 0.0
         cpu_s = sum(_sum_times_s(item, partial(estimate_host_time_s, network)) for item in reservations)
         for item, shared_s in zip(reservations, DeadlineSchedule(network, reservations).needed_s.tolist(), strict=True):
-            time_s = max(_sum_times_s(item, estimate_time_s) + shared_s - item.alone_s, cpu_s)
-            reserve_s = max(estimate_reserve_s(network, footprint, time_s) for footprint in item.program_counts)
+            own_s = _sum_times_s(item, estimate_time_s)
+            time_s = max(own_s + (shared_s - item.alone_s), cpu_s)
+            # The schedule keeps the reserve for `own_s`, which may be the larger one.
+            reserve_s = max(estimate_reserve_s(network, *row) for row in product(item.program_counts, {own_s, time_s}))
             needed_s = max(needed_s, DEADLINE_SAFETY_FACTOR * time_s + reserve_s)
         return needed_s
+
+    def _compute_admitted_deadline_s(
+        self, reservations: list[Reservation], estimate_time_s: Callable[[Footprint], float], wait_s: float = 0.0
+    ) -> float:
+        """Return what an idle cluster admits with its measured round trips, rounded up to three significant digits."""
+        needed_s = wait_s + self._estimate_needed_s(
+            reservations, lambda footprint: add_network_time_s(self._network, footprint, estimate_time_s(footprint))
+        )
+        return float(decimal.Context(3, decimal.ROUND_CEILING).create_decimal(needed_s))
 
     def _sum_reserved_windows(self, programs: list[ScheduledProgram]) -> int:
         """Return the lease windows that the deadlines need, without those that every program gets."""

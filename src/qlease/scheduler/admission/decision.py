@@ -1,7 +1,10 @@
 """Accepts a program only if it can finish. When the queue fills, the users with the most in it are refused first."""
 
 import contextlib
+from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator
+
+from msgspec.structs import replace
 
 from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.program import Demand
@@ -30,6 +33,8 @@ from qlease.scheduler.reservations.shares import Account
 # full. With an exponent of 1, two floods in a row would leave no capacity for others.
 QUEUE_SHARE_FACTOR = 8
 QUEUE_SHARE_EXPONENT = 3
+# The union of circuits is planned first if they have this many times its edges in all.
+_MIN_UNION_SAVING = 8
 
 
 class Admission:
@@ -136,12 +141,25 @@ class Admission:
     def _plan_other_circuits(
         self, programs: list[ScheduledProgram]
     ) -> Steps[dict[ScheduledProgram, tuple[Plan, Blocker | None]]]:
-        """Apply `plan_admission` to one program for each placement key but that of the first."""
-        starts, network = {}, self._complete_network
+        """Apply `plan_admission` to one program for each placement key but that of the first.
+
+        Programs that differ only in their edges are all feasible if their union is, which may be faster to plan.
+        """
+        starts, network = dict[ScheduledProgram, tuple[Plan, Blocker | None]](), self._complete_network
+        groups = defaultdict[Hashable, list[ScheduledProgram]](list)
         for program in _select_distinct(programs, lambda demand: get_placement_key(network, demand))[1:]:
-            with _name_program(programs, program):
-                starts[program] = yield from self.plan_admission(program)
-            yield
+            groups[get_placement_key(network, replace(program.demand, edges=()))].append(program)
+        for members in groups.values():
+            if union := _merge_edges(members):
+                with contextlib.suppress(ProgramRefusedError):
+                    start = yield from self.plan_admission(union)
+                    check_route_latency(network.model, start[0].placement)
+                    starts[union] = start
+                    continue
+            for program in members:
+                with _name_program(programs, program):
+                    starts[program] = yield from self.plan_admission(program)
+                yield
         return starts
 
     def _plan_deadline(self, programs: list[ScheduledProgram], deadline_s: float) -> Steps[list[SequencePlans]]:
@@ -159,7 +177,7 @@ class Admission:
                 self._deadlines.check_idle_program(program, plan.footprint, deadline_s)
         if len(programs) == 1:
             return []
-        sequences = yield from batches.plan_sequences(network, programs, network.data_qubits, is_idle=True)
+        sequences = yield from batches.plan_sequences(network, programs, network.data_qubits, idle_plans=idle_plans)
         sequences[:1] = [idle_plans | next(iter(sequences), {})]
         self._deadlines.check_idle_batch(batches.build_sequences(programs, sequences, Load(network)), deadline_s)
         if not self._table.programs and dispatcher.network.is_complete and not dispatcher.avoided_processors:
@@ -280,6 +298,15 @@ def _select_distinct(programs: list[ScheduledProgram], get_key: Callable[[Demand
     for program in programs:
         selected.setdefault(get_key(program.demand), program)
     return list(selected.values())
+
+
+def _merge_edges(programs: list[ScheduledProgram]) -> ScheduledProgram | None:
+    """Return a program like the first of `programs` with the edges of all, unless that would save little planning."""
+    counts = {(first, second): count for item in programs for first, second, count in item.demand.edges}
+    if not 0 < _MIN_UNION_SAVING * len(counts) <= sum(len(program.demand.edges) for program in programs):
+        return None
+    program, edges = programs[0], tuple((*parts, count) for parts, count in sorted(counts.items()))
+    return ScheduledProgram(program.id, program.user, replace(program.demand, edges=edges), program.admitted_at_s)
 
 
 @contextlib.contextmanager

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
+from qlease.model.program import Demand
 from qlease.scheduler.admission.estimate import (
     add_network_time_s,
     estimate_reserve_s,
@@ -175,6 +176,10 @@ class DeadlineGuard:
         }
         return (max(works_s, key=works_s.__getitem__), conflict) if works_s else None
 
+    def estimate_nominal_s(self, demand: Demand) -> float:
+        """Return the run time of `demand` without a plan."""
+        return estimate_nominal_times(self._network, demand)[1] + estimate_start_and_finish_s(self._network)
+
     def sum_data_qubits(self, reservations: Sequence[Reservation]) -> IntArray:
         empty = np.zeros(0, np.intp)
         processors = np.concatenate([empty, *(item.data_qubits.processors for item in reservations)])
@@ -241,15 +246,12 @@ class DeadlineGuard:
             plans = [(member, member.plan) for member in members if member.plan is not None]
             placed = [(p, plan) for p, plan in plans if p.has_started or p in p.sequence[:1]] or plans[:1]
             assigned = {other for member, _ in placed for other in (member, *member.sequence)}
-            durations_s = [self._estimate_nominal_s(member) for member in members if member not in assigned]
+            durations_s = [self.estimate_nominal_s(member.demand) for member in members if member not in assigned]
             for member, plan in placed:
                 counts = Counter(item.footprint for item in (plan, *member.list_successor_plans(plan)))
                 if durations_s:
-                    copy_count = np.maximum(np.array(durations_s) / self._estimate_nominal_s(member), 1).sum()
+                    copy_count = np.maximum(np.array(durations_s) / self.estimate_nominal_s(member.demand), 1).sum()
                     counts[plan.footprint] += math.ceil(copy_count / len(placed))
                 key = (member, *counts.items(), member.remaining_fraction, self._network.model.round_trips.revision)
                 self._reservations[key] = previous.get(key) or self.build_reservation(member, counts)
                 yield self._reservations[key]
-
-    def _estimate_nominal_s(self, program: ScheduledProgram) -> float:
-        return estimate_nominal_times(self._network, program.demand)[1] + estimate_start_and_finish_s(self._network)
