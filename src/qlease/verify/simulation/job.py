@@ -46,12 +46,12 @@ class SimulatedJob:
         get_layout: Callable[[], Layout],
         program_id: str,
         user: str,
-        program: CompiledProgram,
-        expected: str | None,
+        program: CompiledProgram | None = None,
+        expected: str | None = None,
     ) -> None:
         self.id = program_id
         self.user = user
-        self.program = program
+        self._program = program
         self.expected = expected
         self.status: ProgramStatus | None = None
         self.refusal: ProgramRefusedError | None = None
@@ -65,6 +65,15 @@ class SimulatedJob:
         # The first owner of the ID that has not answered with `ProgramMovedError`.
         self.shard = get_layout().list_owners(program_id)[0]
         self._acknowledged_count = 0
+
+    @property
+    def program(self) -> CompiledProgram:
+        assert self._program is not None, f"only a gateway has compiled program {self.id}"
+        return self._program
+
+    def record_acceptance(self, status: ProgramStatus) -> None:
+        """Record the answer to another's submission, such as that of a batch. `run` then only waits."""
+        self._record_status(status, 0)
 
     async def run(self, retry_overload: bool, follow_results: bool, request: tuple[bytes, str] | None = None) -> None:
         """Submit the program and wait until it is refused or final. `request` is a body and a key for a gateway."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import traceback
+from collections.abc import Iterator
 from random import Random
 from types import NoneType
 from typing import Any, Final
@@ -87,9 +88,9 @@ class SeedResult(msgspec.Struct):
 def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = False) -> SeedResult:
     """Run the scenario of `seed`. An exception of a node is reported as a violation."""
     random = Random(seed)
-    layout = _draw_layout(random)
+    layout = draw_layout(random)
     if seed % FIRST_PURIFYING_SEED >= FIRST_REGIONAL_SEED:
-        layout = _draw_regions(layout, random)
+        layout = draw_regions(layout, random)
     if has_schedulers := seed >= FIRST_SCHEDULER_SEED:
         testbed = msgspec.structs.replace(layout.testbed, data_qubits=random.choice((2, 3, 256)))
         layout = msgspec.structs.replace(layout, testbed=testbed, has_regional_schedulers=True)
@@ -135,7 +136,7 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
             injector.all_kinds,
             _schedule_changes(cluster, injector, operator, random, submissions_ns),
         )
-    end_ns, lasting_fault = _schedule_faults(cluster, injector, random, submissions_ns, kinds), None
+    end_ns, lasting_fault = schedule_faults(cluster, injector, random, submissions_ns, kinds), None
     if isinstance(operator, SimulatedDeployment):
         # The operator has begun everything by then.
         end_ns = max(end_ns, FAULT_PERIOD_NS)
@@ -146,7 +147,7 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
         start_ns = random.choice(submissions_ns) + random.randrange(PROGRAM_DURATION_NS)
         end_ns, lasting_fault = max(end_ns, start_ns), LastingFault(cluster, injector, random, start_ns)
     report = AuditReport()
-    try:
+    with report_exceptions(cluster, auditor, report):
         cluster.run_until(end_ns)
         for violation in lasting_fault.check_progress() if lasting_fault else ():
             report.add_violation(violation)
@@ -161,13 +162,25 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
             report.add_violation(violation)
         for violation in scheduling.check_after_programs() if scheduling else ():
             report.add_violation(violation)
+    return build_seed_result(cluster, injector, auditor, report)
+
+
+@contextlib.contextmanager
+def report_exceptions(cluster: SimulatedCluster, auditor: SimulatedAuditor, report: AuditReport) -> Iterator[None]:
+    try:
+        yield
     except Exception:
         report.add_violation(Violation("liveness", f"at {cluster.time_ns / SECOND:.6f} s", traceback.format_exc()))
         # The exception may be the symptom of a broken promise, or may recur when the logs are replayed.
         with contextlib.suppress(Exception):
             report.merge(auditor.audit_disks())
+
+
+def build_seed_result(
+    cluster: SimulatedCluster, injector: FaultInjector, auditor: SimulatedAuditor, report: AuditReport
+) -> SeedResult:
     return SeedResult(
-        seed,
+        cluster.simulator.seed,
         _describe_cluster(cluster),
         injector.log,
         dict(injector.counts),
@@ -177,7 +190,7 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
     )
 
 
-def _draw_layout(random: Random) -> Layout:
+def draw_layout(random: Random) -> Layout:
     row_count, column_count = random.choice(((1, 3), (1, 6), (2, 3), (2, 4), (4, 1)))
     testbed = TestbedSpec(
         processor_count=row_count * column_count,
@@ -210,7 +223,7 @@ def _draw_layout(random: Random) -> Layout:
     )
 
 
-def _draw_regions(layout: Layout, random: Random) -> Layout:
+def draw_regions(layout: Layout, random: Random) -> Layout:
     """Return `layout` on a testbed with two or three regions."""
     row_count, column_count = random.choice(((1, 6), (2, 3), (2, 4), (6, 1), (3, 3)))
     testbed = msgspec.structs.replace(
@@ -373,7 +386,7 @@ def _draw_quality(submission: Submission, random: Random) -> Submission:
     return msgspec.structs.replace(submission, noise=noise, min_pair_fidelity=minimum, purification_rounds=round_count)
 
 
-def _schedule_faults(
+def schedule_faults(
     cluster: SimulatedCluster, injector: FaultInjector, random: Random, submissions_ns: list[int], kinds: list[str]
 ) -> int:
     """Return a time by which every fault has ended."""

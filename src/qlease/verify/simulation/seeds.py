@@ -8,6 +8,7 @@ from concurrent.futures import Future
 
 from qlease.model.errors import InvalidInputError
 from qlease.verify.parallel import open_executor
+from qlease.verify.simulation.combinations import FIRST_COMBINATION_SEED, run_combination_seed
 from qlease.verify.simulation.scenario import SeedResult, run_seed
 
 PENDING_SEEDS_PER_PROCESS = 16
@@ -37,6 +38,6 @@ def _run_seed_quietly(seed: int) -> SeedResult:
     """Run `seed` without the log messages in which replicas report the injected disk faults."""
     logging.disable()
     try:
-        return run_seed(seed)
+        return run_combination_seed(seed) if seed >= FIRST_COMBINATION_SEED else run_seed(seed)
     finally:
         logging.disable(logging.NOTSET)
