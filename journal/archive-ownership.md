@@ -25,8 +25,9 @@ A bundle's prefix names its creator, so ownership costs no row. A take-over stor
 found the identity before an unmount and "no claims" after it.
 
 Bundles of 0.7.0 name no creator. Requiring a take-over from every upgraded cluster would have stopped erasure on all of them, and version 9 cannot ask for one. The first leader of this release claims them, unless
-its superblock shows a restore or a forced recovery. A copy of a directory of 0.7.0, as for rehearsing this upgrade, has no such mark, and no file in it has its own path. But its `nodes` directory has a
-change time after the last archived submission, which an original has only after a `chown` or the like. That, too, errs toward keeping data.
+its superblock shows a restore or a forced recovery. A copy of a directory of 0.7.0, as for rehearsing this upgrade, has no such mark, and no file in it has its own path. But its `nodes` directory and its token file have
+change times after the earliest archived submission, which an original has only after a `chown` or the like. That, too, errs toward keeping data.
+My first rule compared only `nodes` with the last submission, and was [wrong in both directions](bugs/upgrade-confused-copy-and-original.md).
 
 ## Fencing without conditional writes
 

@@ -178,17 +178,18 @@ def back_up_shard(cluster, history_id=99):
     return {name: restore_disk(disk, member_id, history_id) for member_id, (name, disk) in enumerate(disks, 1)}
 
 
-def run_from_disks(cluster, disks, duration_s=2 * SWEEP_DELAY_S, directory_id=""):
-    """Replace the shard by the one on `disks`. Another `directory_id` makes it a copy of the data directory."""
+def read_wall_time_us(cluster):
+    return cluster.simulator.hosts[cluster.client.gateways[0]].process.read_wall_clock() // 1000
+
+
+def run_from_disks(cluster, disks, duration_s=2 * SWEEP_DELAY_S, directory_id="", copy_time_us=None):
+    """Replace the shard by the one on `disks`. Another `directory_id` makes it a copy, by default a new one."""
     names = [*cluster.groups[1], *cluster.layout.list_workers()]
     for name in names:
         cluster.crash_node(name)
     cluster.disks |= disks
-    store, now_us = (
-        cluster.object_store,
-        cluster.simulator.hosts[cluster.client.gateways[0]].process.read_wall_clock() // 1000,
-    )
-    store.directory_id, store.directory_time_us = directory_id, now_us if directory_id else 0
+    cluster.object_store.directory_id = directory_id
+    cluster.object_store.directory_time_us = (copy_time_us or read_wall_time_us(cluster)) if directory_id else 0
     for name in names:
         cluster.start_node(name)
     assert cluster.wait_until_ready()

@@ -256,6 +256,16 @@ def test_objects_of_release_0_7_belong_only_to_the_original(cluster, kind):
     assert is_in_store(cluster, deleted) == harness.get_status(cluster).has_foreign_objects == (kind is not None)
 
 
+def test_copy_in_which_release_0_7_has_archived_more_does_not_claim_the_inherited_objects(cluster):
+    (inherited,), _ = convert_to_release_0_7(cluster, ["researcher"])
+    copy_time_us = harness.read_wall_time_us(cluster)
+    _, disks = convert_to_release_0_7(cluster, ["researcher"])
+    run_from_disks(cluster, disks, 2, "copy", copy_time_us)
+    delete_program(cluster, inherited)
+    cluster.simulator.run_for(2 * SWEEP_DELAY_S * SECOND)
+    assert is_in_store(cluster, inherited) and harness.get_status(cluster).has_foreign_objects
+
+
 def test_copy_made_after_the_upgrade_does_not_claim_the_objects_of_release_0_7(cluster):
     (job,), disks = convert_to_release_0_7(cluster, ["researcher"])
     cluster.object_store.failure_probability = 1

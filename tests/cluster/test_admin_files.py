@@ -164,3 +164,15 @@ def test_cluster_starts_with_a_certificate_that_names_only_a_load_balancer(tmp_p
     certificates.issue_certificates(directory, ["balancer.example.org"])
     with start_cluster(tmp_path, dataclasses.replace(OPTIONS, use_tls=True, startup_timeout_s=120)):
         assert "127.0.0.1" not in map(str, list_certificate_hosts(directory.gateway_key_file))
+
+
+def test_creation_time_of_a_directory_survives_added_nodes_but_not_a_copy(tmp_path):
+    (directory := ClusterDirectory(tmp_path / "original")).nodes.mkdir(parents=True)
+    assert directory.read_creation_time_us() == directory.nodes.stat().st_ctime_ns // 1000
+    directory.admin_token_file.touch()
+    token_time_us = directory.admin_token_file.stat().st_ctime_ns // 1000
+    while directory.nodes.stat().st_ctime_ns // 1000 <= token_time_us:
+        directory.get_node_directory("worker-2").mkdir()
+        directory.get_node_directory("worker-2").rmdir()
+    assert directory.read_creation_time_us() == token_time_us
+    assert ClusterDirectory(shutil.copytree(directory.path, tmp_path / "copy")).read_creation_time_us() > token_time_us

@@ -47,6 +47,13 @@ class ClusterDirectory:
     def get_node_directory(self, node_name: str) -> Path:
         return self.nodes / node_name
 
+    def read_creation_time_us(self) -> int:
+        """Return a Unix time since which the directory has certainly existed. No copy preserves a change time.
+
+        That of `nodes` also advances when a node is added, and that of the token file when the token is reset.
+        """
+        return min(path.stat().st_ctime_ns for path in (self.nodes, self.admin_token_file) if path.exists()) // 1000
+
     def get_log_file(self, node_name: str) -> Path:
         """Return a node's log. It is outside the node's directory, so it outlives the loss of the node's data."""
         return self.logs / f"{node_name}.log"

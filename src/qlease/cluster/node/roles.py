@@ -138,10 +138,8 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
         driver = ArchiveDriver(open_store, executor, get_cluster_id(config))
         # A deployment's replicas have different directories, and its copies begin with a restore.
         if config.is_local:
-            status = (path := directory.nodes.resolve()).stat()
-            driver = driver._replace(
-                directory_id=f"{path}:{status.st_ino}", directory_time_us=status.st_ctime_ns // 1000
-            )
+            directory_id = f"{directory.nodes.resolve()}:{directory.nodes.stat().st_ino}"
+            driver = driver._replace(directory_id=directory_id, directory_time_us=directory.read_creation_time_us())
         router.node.archive.driver = driver
         router.node.set_coalescing = partial(_set_coalescing, runner)
         return router

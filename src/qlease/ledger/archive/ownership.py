@@ -36,8 +36,9 @@ class Ownership:
     @property
     def lineage(self) -> Lineage:
         if self._lineage is None:
-            # Release 0.7.0 recorded no directory. One that is newer than every archived program is a copy.
-            is_copy = 0 < self._rows.get_summary().end_us < self.instance.directory_time_us
+            # Release 0.7.0 recorded no directory. One that is newer than any archived program is a copy.
+            oldest_us = self._rows.find_oldest_submission_us()
+            is_copy = oldest_us is not None and oldest_us < self.instance.directory_time_us
             founder_id = None if self.instance.is_restored or is_copy else self.instance.id
             self._lineage = self._rows.find_lineage() or Lineage(self.instance.cluster_id, founder_id)
         return self._lineage

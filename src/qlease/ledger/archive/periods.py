@@ -163,6 +163,12 @@ class PeriodRows:
         rows = self._records.scan(PERIOD_PREFIX, _OCCUPIED if is_occupied else None, before_us, 1)
         return msgspec.msgpack.decode(rows[0][2], type=Period) if rows else None
 
+    def find_oldest_submission_us(self) -> int | None:
+        """Return the earliest submission time among the archived programs."""
+        rows = self._records.scan(PERIOD_PREFIX, _OCCUPIED, None, 1, oldest_first=True)
+        bundles = msgspec.msgpack.decode(rows[0][2], type=Period).bundles if rows else []
+        return min((bundle.oldest_us for bundle in bundles if bundle.program_count), default=None)
+
     def iterate_periods(self, user: str | None, before_us: int | None) -> Iterator[Period]:
         """Yield the periods that start before `before_us` and have a program of `user`, newest first."""
         period = self.find_last_period(before_us, is_occupied=True)
