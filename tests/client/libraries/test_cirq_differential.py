@@ -240,3 +240,12 @@ def test_gate_that_is_too_wide_for_a_comparison_has_its_state(build_operation):
     circuit = cirq.Circuit(cirq.H.on_each(qubits), build_operation(qubits))
     actual = Statevector(convert_to_qiskit(parse_source(load_source(circuit)))).reverse_qargs()
     assert actual.equiv(circuit.final_state_vector(dtype=np.complex128), atol=1e-6)
+
+
+@pytest.mark.parametrize(
+    "gate", [cirq.Z**1e-4, cirq.ry(3e-4), cirq.PhasedXZGate(x_exponent=1e-4, z_exponent=0.3, axis_phase_exponent=0.1)]
+)
+def test_small_rotation_under_six_controls_is_exact(gate):
+    """Cirq's decomposition rounds these angles."""
+    circuit = cirq.Circuit(gate.controlled(6, [1, 0, 1, 1, 1, 0]).on(*cirq.LineQubit.range(7)[::-1]))
+    assert_unitary(circuit, circuit.unitary())

@@ -8,7 +8,7 @@ import pytest
 from qlease import InvalidInputError
 from qlease.compiler.source import parse_source
 from qlease.model.circuit import Gate
-from tests.client.libraries.distributions import SHOTS, draw_unitary
+from tests.client.libraries.distributions import SHOTS, assert_unitary, draw_unitary
 
 qml = pytest.importorskip("pennylane")
 export_operations = pytest.importorskip("qlease.client.libraries.pennylane_export").export_operations
@@ -231,3 +231,21 @@ def test_wide_pauli_rotation_is_compared_without_its_dense_matrix(cluster, monke
     monkeypatch.setattr(type(gate), "decomposition", lambda gate: [qml.X(0)])
     with pytest.raises(InvalidInputError):
         export_operations([gate], range(7), can_add_wires=False)
+
+
+@pytest.mark.parametrize("wire_count", [6, 7])
+def test_state_in_single_precision_keeps_its_decomposition(cluster, wire_count):
+    amplitudes, wires = np.exp(-(np.linspace(-6, 6, 2**wire_count) ** 2)), range(wire_count)
+    single, double = (qml.AmplitudeEmbedding(amplitudes.astype(kind), wires, normalize=True) for kind in "fd")
+    single_text, double_text = (export_operations([gate], wires, can_add_wires=False) for gate in (single, double))
+    assert 0 < single_text.count("cx ") == double_text.count("cx ")
+    assert_simulated_results(cluster, [single], [qml.probs(wires)])
+
+
+@pytest.mark.parametrize("control_values", [[0, 0, 1, 1, 0, 0], [1, 1, 0, 1, 1, 1]])
+def test_controlled_rotation_near_a_full_turn_is_exact(control_values):
+    """PennyLane's decomposition rounds this angle."""
+    wires = range(len(control_values) + 1)
+    gate = qml.ctrl(qml.RX(1.999 * np.pi, 0), wires[1:], control_values)
+    text = export_operations([gate], wires, can_add_wires=False).partition("c[0] = measure")[0]
+    assert_unitary(text, gate.matrix(wire_order=wires))

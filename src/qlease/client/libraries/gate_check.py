@@ -10,6 +10,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import cache
 
 import numpy as np
+from qiskit.synthesis import OneQubitEulerDecomposer
 
 from qlease.client.libraries.conversion import name_inputs
 from qlease.compiler import limits
@@ -45,18 +46,34 @@ def format_call(name: str, arguments: Iterable[str], indices: Iterable[int]) -> 
 
 def format_matrix(matrix: Matrix, indices: Sequence[int]) -> str:
     """Return a statement for the compiler's checked synthesis. The first operand is the most significant bit."""
-    if len(indices) > limits.MAX_MATRIX_QUBITS:
-        raise InvalidInputError(
-            f"it has no decomposition that equals its matrix, and more than {limits.MAX_MATRIX_QUBITS} qubits"
-        )
     matrix = np.asarray(matrix, dtype=complex)
     if not np.allclose(matrix @ matrix.conj().T, np.eye(len(matrix)), atol=_MAX_NORM_DEVIATION):
         raise InvalidInputError("its matrix is not unitary")
+    if len(indices) > limits.MAX_MATRIX_QUBITS:
+        if text := _format_controlled_matrix(matrix, indices):
+            return text
+        raise InvalidInputError(
+            f"it has no decomposition that equals its matrix, and more than {limits.MAX_MATRIX_QUBITS} qubits"
+        )
     left, _, right = np.linalg.svd(matrix)
     # The nearest unitary would fill the zeros of an exact matrix with rounding errors, which need more gates.
     unitary = matrix if np.allclose(left @ right, matrix, rtol=0, atol=1e-12) else left @ right
     rows = (", ".join(f"{entry.real!r}{entry.imag:+}im" for entry in row) for row in unitary.tolist())
     return format_call("#pragma braket unitary", [f"[[{'], ['.join(rows)}]]"], indices).replace(";", "")
+
+
+def _format_controlled_matrix(matrix: Matrix, indices: Sequence[int]) -> str | None:
+    """Return the text of a one-qubit gate under the control of all other operands, or None for any other `matrix`."""
+    rows = np.flatnonzero((abs(matrix - np.eye(len(matrix))) > 1e-12).any(axis=1)).tolist() or [0]
+    if len(rows) > 2 or (target_mask := rows[0] ^ rows[-1] or 1).bit_count() != 1:
+        return None
+    pair = [rows[0] & ~target_mask, rows[0] | target_mask]
+    theta, phi, lam, phase = OneQubitEulerDecomposer("ZYZ").angles_and_phase(matrix[np.ix_(pair, pair)])
+    masks = {index: 1 << shift for shift, index in enumerate(reversed(indices))}
+    *controls, target = sorted(masks, key=lambda index: masks[index] == target_mask)
+    prefix = "".join("ctrl @ " if pair[0] & masks[index] else "negctrl @ " for index in controls)
+    calls = [("rz", lam, [target]), ("ry", theta, [target]), ("rz", phi, [target]), ("gphase", phase, [])]
+    return "".join(format_call(prefix + name, [repr(angle)], controls + targets) for name, angle, targets in calls)
 
 
 def format_state(state: Matrix, indices: Sequence[int]) -> str:

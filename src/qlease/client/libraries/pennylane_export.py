@@ -113,7 +113,15 @@ def _decompose_gate(operation: Operator) -> list[Operator]:
     if not operation.has_decomposition:
         raise InvalidInputError("it has no decomposition into gates")
     with convert_library_errors("its decomposition"):
+        if any(map(_has_single_precision, operation.data)):
+            # A decomposition computes in the precision of its parameters, which gives errors of 1e-4 in a state.
+            values = [value * np.ones(()) if _has_single_precision(value) else value for value in operation.data]
+            operation = qml.ops.functions.bind_new_parameters(operation, values)
         return list(operation.decomposition())
+
+
+def _has_single_precision(value: Any) -> bool:
+    return getattr(value, "dtype", None) in (np.float32, np.complex64)
 
 
 def _apply_gate(operation: Operator, point: Point, state: Matrix) -> Matrix | None:
