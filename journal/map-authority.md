@@ -28,7 +28,7 @@ Seed 300,000,043 then crashed a worker with a `KeyError`: both histories had rea
 |---|---|
 | A random step in each history's generations | Only improbable collisions, and a gateway would still compile for an abandoned testbed version. |
 | No node serves until it is confirmed | A gateway could not describe an outage of the catalog. |
-| **A worker takes no grant of a generation above 0, and a gateway no credentials** | Chosen. Both ask the catalog at once. A worker of a resized cluster that restarts while the catalog has no leader waits for one. |
+| **A worker takes no grant of a generation above 0, and a gateway no credentials** | Chosen. Both ask the catalog at once, and a gateway [keeps asking](bugs/gateway-with-an-old-map.md). A worker of a resized cluster that restarts while the catalog has no leader waits for one. |
 
 A node whose layout differs restarts with the new map, because each role applies in place only a layout that follows its own.
 `qlease node` also asks the catalog before it starts any node, for up to 1 s, if its host has a cached map.

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from qlease.cluster import changes
 from qlease.cluster.backup.backups import Manifest, create_backup, restore_backup
 from qlease.cluster.backup.forced_recovery import force_recovery
-from qlease.cluster.config import read_config
+from qlease.cluster.config import read_config, store_cached_map
 from qlease.cluster.deployment import files
 from qlease.cluster.deployment.inventory import Host
 from qlease.cluster.deployment.placement import add_spare_hosts, place_new_nodes, vacate_host
@@ -21,6 +21,7 @@ from qlease.cluster.map_copies import choose_map_copy
 from qlease.model.errors import ConflictError, InvalidInputError
 from qlease.protocol.catalog_api import MapProgress
 from qlease.protocol.map_edits import undo_change
+from qlease.verify.audit.directory_audit import audit_cluster
 from tests.cluster.harness import OPTIONS, SLOW_TESTBED, read_counts, run_circuit, wait_until
 
 
@@ -58,6 +59,7 @@ def test_added_shard_outlives_the_cached_map_and_the_catalog(tmp_path):
     backup.manifest_file.write_bytes(msgspec.json.encode(replace(manifest, checksums=checksums)))
     with pytest.raises(InvalidInputError, match="no replica of ledger-1"):
         restore_backup(backup.path, tmp_path / "restored")
+    assert [violation.subject for violation in audit_cluster(backup.path).violations] == ["shard 1"]
 
     with start_cluster(directory.path, ClusterOptions(shard_count=2)) as cluster:
         assert cluster.layout.shard_count == 2
@@ -119,3 +121,16 @@ def test_waiting_command_fails_after_an_abort_that_it_has_not_seen_begin(plan, t
     with pytest.raises(ConflictError, match="was aborted"):
         changes.set_settings(cluster, {"max_queued_programs": 7}, changes.ChangeWait(timeout_s=60))
     assert len(maps) == 2
+
+
+@pytest.mark.parametrize("has_cache", [False, True])
+def test_host_that_only_the_map_names_finds_its_nodes(plan, tmp_path, monkeypatch, has_cache):
+    files.write_deployment(plan, (source := ClusterDirectory(tmp_path / "plan")).path)
+    added = add_spare_hosts(plan.cluster_map, ["added"], 2)
+    moved = vacate_host(added, plan.addresses["catalog-c2"].host)
+    cluster_map = replace(moved, version=9, layout=replace(moved.layout, spare_count=0))
+    monkeypatch.setattr(files, "query_map_copies", lambda cluster: {} if has_cache else {"catalog-c0": cluster_map})
+    if has_cache:
+        store_cached_map(ClusterDirectory(tmp_path), cluster_map)
+    host, config = files._find_host_config(plan, source, ClusterDirectory(tmp_path), "added")
+    assert "catalog-c2r1" in config.group_nodes_by_host()[host]

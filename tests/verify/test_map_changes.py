@@ -1,6 +1,7 @@
 """Changes of the cluster map on a whole simulated cluster."""
 
 import itertools
+from random import Random
 from types import NoneType
 
 import pytest
@@ -21,11 +22,20 @@ from qlease.protocol.assignment import assign_devices
 from qlease.protocol.catalog_api import ChangeMap, GetMapProgress, MapProgress
 from qlease.protocol.cluster_map import ClusterMap, decode_map, encode_map
 from qlease.protocol.node import Kind
+from qlease.scheduler.placement.planner import BUILT_IN_POLICIES
+from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.audit import SimulatedAuditor
-from qlease.verify.simulation.map_changes import SimulatedOperator
+from qlease.verify.simulation.gateway import SimulatedGateway
+from qlease.verify.simulation.map_changes import SimulatedOperator, list_testbed_fields
 from qlease.verify.simulation.scenario import FIRST_MAP_CHANGE_SEED, run_seed
-from tests.verify.harness import assert_no_violation, create_cluster, submit_mirror_program, wait_for_results
+from tests.verify.harness import (
+    assert_no_violation,
+    build_line_testbed,
+    create_cluster,
+    submit_mirror_program,
+    wait_for_results,
+)
 
 TIMEOUT_NS = 30 * SECOND
 
@@ -331,3 +341,52 @@ def test_repair_counts_a_node_as_silent_until_it_has_answered(cluster):
     controller.plan_repair = lambda cluster_map, silences_s, groups: silences.append(silences_s)
     cluster.simulator.run_for(5 * SECOND)
     assert all(item.get("relay-0-c1") for item in silences) and "relay-0-c0" not in silences[-1]
+
+
+def test_worker_that_had_moved_when_it_was_removed_is_added_again(cluster):
+    change_layout(cluster, **select_workers(cluster, 3))
+    cluster.run_until(12 * SECOND)
+    cluster.crash_node("worker-2")
+    cluster.simulator.run_for(6 * SECOND)
+    for count in (2, 3):
+        change_layout(cluster, **select_workers(cluster, count))
+        cluster.simulator.run_for(SECOND)
+    job = submit_mirror_program(cluster, gate_count=10)
+    assert cluster.run_until_done(TIMEOUT_NS) and job.status.state == "completed"
+
+
+def test_placement_policy_is_not_used_while_a_catalog_replica_cannot_load_it(cluster):
+    follower = next(name for name in cluster.groups[0] if name != cluster.find_leader(cluster.groups[0]))
+    cluster.simulator.hosts[follower].process.node.maps.has_policy = lambda layout: False
+    policy = next(name for name in BUILT_IN_POLICIES if name != cluster.layout.settings.placement)
+    send_change(cluster, settings=replace(cluster.layout.settings, placement=policy))
+    cluster.simulator.run_for(3 * SECOND)
+    assert get_progress(cluster).blockers == [f"the placement policy {policy} is not loaded by {follower}"]
+    assert cluster.layout.settings.placement != policy
+
+
+def test_gateway_that_gets_no_probe_compiles_for_the_updated_testbed():
+    cluster = SimulatedCluster(replace(create_cluster().layout, gateway_count=2), create_gateway=SimulatedGateway)
+    submit_mirror_program(cluster, gate_count=10)
+    assert cluster.run_until_done(TIMEOUT_NS)
+    maps = cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).map_controller.maps
+    send_probe, name = maps.send_probe, "gateway-1-c0"
+    maps.send_probe = lambda destination, probe: destination == name or send_probe(destination, probe)
+    cluster.simulator.run_for(3 * SECOND)
+    change_layout(cluster, **list_testbed_fields(cluster.layout, replace(cluster.layout.testbed, initial_fidelity=0.9)))
+    cluster.client.gateways = [name]
+    job = submit_mirror_program(cluster, gate_count=10)
+    assert cluster.run_until_done(TIMEOUT_NS) and job.status.testbed_version == 2
+
+
+def test_testbed_update_waits_for_a_program_that_is_pinned_to_a_removed_processor_meanwhile():
+    cluster = create_cluster(build_line_testbed(3))
+    assert cluster.wait_until_ready()
+    heal_partition = cluster.simulator.partition_network(["relay-1-c0"], cluster.groups[0])
+    send_change(cluster, relay_count=2, **list_testbed_fields(cluster.layout, build_line_testbed(2)))
+    program = generate_mirror_program(Random(0), partition=[1, 2], gate_count=50, pinned=True, executions=50)
+    job = cluster.submit(program.submission, expected=program.expected)
+    wait_for_results(cluster, job, TIMEOUT_NS)
+    heal_partition()
+    assert cluster.run_until_done(120 * SECOND) and job.status.state == "completed"
+    assert cluster.simulator.wait_until(lambda: cluster.layout.testbed_version == 2, TIMEOUT_NS)

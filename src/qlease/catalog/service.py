@@ -52,7 +52,7 @@ from qlease.protocol.catalog_api import (
     SetToken,
     UpdateUser,
 )
-from qlease.protocol.cluster_map import ClusterMap, encode_map
+from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import Layout
 from qlease.protocol.layout_history import AdoptLayout, LayoutGuard, TestbedVersion, fix_layout
 from qlease.protocol.ledger_api import GetWorkerStatus
@@ -265,8 +265,8 @@ class CatalogService(ReplicatedService):
                 self.read(reply, lambda: self.state.administration.archive_policy)
             case GetTestbed(version):
                 self.read(reply, lambda: self._get_testbed(version))
-            case GetMap():
-                self.read(reply, lambda: encode_map(self.map_controller.get_committed_map()))
+            case GetMap(known_identity):
+                self.read(reply, lambda: self.map_controller.encode_unknown_map(known_identity))
             case GetMapProgress():
                 self.read(reply, self.map_controller.build_progress)
             case ChangeMap():

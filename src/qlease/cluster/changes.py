@@ -90,7 +90,7 @@ def request_change(
                 _send_change(cluster, description, attach_change(current, placed, description, change_id))
             monitor.poll_progress()
             current = fetch_map(cluster)
-        monitor.check_deadline()
+        monitor.check_deadline(is_queued=current.change is not None and current.change.description != description)
     return current
 
 
@@ -121,7 +121,13 @@ class _ProgressMonitor:
         time.sleep(POLL_INTERVAL_S)
         return self._progress
 
-    def check_deadline(self) -> None:
+    def check_deadline(self, is_queued: bool = False) -> None:
+        """The change `is_queued` if the command waits for another one to end."""
+        if time.monotonic() > self._deadline and is_queued:
+            raise ConflictError(
+                f"the change `{self._description}` has not begun after {self._wait.timeout_s:g} s; repeat it once "
+                f"`{self._progress.change}` has finished, which waits for: {'; '.join(self._progress.blockers)}"
+            )
         if time.monotonic() > self._deadline:
             raise QleaseError(
                 f"the change `{self._description}` has not finished after {self._wait.timeout_s:g} s, and continues: "

@@ -35,6 +35,7 @@ from qlease.migrations.cluster.row_comparison import request_rebuild_of_incomple
 from qlease.model.errors import InvalidInputError
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import Layout
+from qlease.protocol.versions import check_protocol_version
 from qlease.runtime.processes.controls import build_child_environment
 from qlease.storage.superblock import NO_HISTORY
 
@@ -134,6 +135,7 @@ def _load_or_create_config(directory: ClusterDirectory, options: ClusterOptions)
         if stored.is_local and (cluster_map := find_later_map(directory, stored)) is not None:
             store_cached_map(directory, cluster_map)
             stored = stored.with_map(cluster_map)
+        check_protocol_version(stored.layout.protocol_version)
         config = update_local_config(stored, options)
         if stored.cached_map is not None and config.layout != stored.layout:
             config = config.with_map(_build_offline_change(stored.cached_map, config.layout))

@@ -13,6 +13,7 @@ from qlease.compiler.payload import COMPILE_TARGET
 from qlease.gateway.aggregators import AggregatedRead
 from qlease.gateway.application import build_application
 from qlease.gateway.context import Gateway
+from qlease.gateway.map_refresh import MapRefresher
 from qlease.gateway.middleware.connection import HttpConnection
 from qlease.gateway.options import GatewayOptions
 from qlease.runtime.map_follower import MapFollower
@@ -41,7 +42,7 @@ async def run_gateway(
     gateway = Gateway(maps.current.layout, client, pool, options)
     gateway.apply_map(maps.current, tuple(list_urls()))
     maps.subscribe(lambda cluster_map: gateway.apply_map(cluster_map, tuple(list_urls())))
-    gateway.authenticator.request_map_confirmation = maps.request_confirmation
+    gateway.authenticator.refresh_map = MapRefresher(gateway.backend, maps).refresh_map
     client.serve_requests(AggregatedRead, gateway.answer_read)
     try:
         await gateway.start_compilers()

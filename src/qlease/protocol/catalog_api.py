@@ -225,7 +225,9 @@ class GetTestbed(CatalogRequest, frozen=True):
 
 
 class GetMap(CatalogRequest, frozen=True):
-    """-> bytes, the encoded `ClusterMap`."""
+    """-> bytes, the encoded `ClusterMap`, or none if it has `known_identity`. Release 0.7.0 ignores that field."""
+
+    known_identity: tuple[int, int] | None = None
 
 
 class ChangeMap(CatalogRequest, frozen=True):

@@ -130,7 +130,8 @@ class MapProbe(msgspec.Struct, frozen=True, tag=True):
 class MapStatus(msgspec.Struct, frozen=True, tag=True):
     """A node runs with map `version`. With `is_committed`, it leads a shard whose log has that map's values too.
 
-    The leader of a group reports its `membership`. Release 0.7.0 sends no `history_id`.
+    The leader of a group reports its `membership`. A node that `lacks_policy` cannot load the next layout's
+    `placement`. Release 0.7.0 sends neither that nor `history_id`.
     """
 
     version: int
@@ -138,6 +139,7 @@ class MapStatus(msgspec.Struct, frozen=True, tag=True):
     is_committed: bool = False
     membership: MembershipStatus | None = None
     history_id: int | None = None
+    lacks_policy: bool = False
 
 
 class CommitMap(msgspec.Struct, frozen=True, tag=True):

@@ -24,6 +24,7 @@ class MapFollower:
     takes an authoritative probe. See journal/map-authority.md.
 
     A replica replaces `describe_membership`, a ledger replica `is_committed`, and a catalog replica `handle_status`.
+    A node that places programs replaces `has_policy`.
     The driver replaces `restart_with_map`, which must cache that map and build the node again.
     """
 
@@ -32,6 +33,7 @@ class MapFollower:
         self.is_confirmed = False
         self.is_committed: Callable[[], bool] = lambda: False
         self.describe_membership: Callable[[], MembershipStatus | None] = lambda: None
+        self.has_policy: Callable[[Layout], bool] = lambda layout: True
         self.handle_status: Callable[[str, MapStatus], None] = lambda sender, status: None
         self.restart_with_map: Callable[[ClusterMap], None] = self.adopt_map
         self._environment = environment
@@ -85,6 +87,10 @@ class MapFollower:
             for callback in self._confirmed_subscribers:
                 callback(self.current)
 
+    def send_probe(self, name: str, probe: MapProbe) -> None:
+        """Send to the process of node `name`. A `Router` would send to the node that runs the worker of that name."""
+        self._environment.send(name, encode_payload(Kind.MAP, probe))
+
     def handle_message(self, sender: str, payload: bytes) -> None:
         message = _decoder.decode(memoryview(payload)[1:])
         if isinstance(message, MapStatus):
@@ -98,7 +104,11 @@ class MapFollower:
             self.confirm_map()
         version, history_id = self.current.identity
         membership = self.describe_membership() if self.is_confirmed else None
-        status = MapStatus(version, MAX_PROTOCOL_VERSION, self.is_committed(), membership, history_id)
+        target = self.current.target_layout
+        lacks_policy = target.settings.placement != self.current.layout.settings.placement and not self.has_policy(
+            target
+        )
+        status = MapStatus(version, MAX_PROTOCOL_VERSION, self.is_committed(), membership, history_id, lacks_policy)
         self._environment.send(sender, encode_payload(Kind.MAP, status))
 
     def _has_map_of(self, probe: MapProbe) -> bool:

@@ -385,8 +385,8 @@ class SimulatedCluster:
             (maps := MapFollower(process, layout)).intercept_messages(node)
             if hasattr(node, "apply_map"):
                 maps.subscribe(node.apply_map)
-            if hasattr(node, "await_confirmation"):
-                node.await_confirmation(maps)
+            if hasattr(node, "follow_maps"):
+                node.follow_maps(maps)
         else:
             maps = (node := self._create_router(process, layout)).maps
         maps.adopt_map(cluster_map)

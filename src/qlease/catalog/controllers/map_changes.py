@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from qlease.catalog.leader import CatalogLeader
 from qlease.catalog.state.machine import CatalogState, encode_command
-from qlease.model.errors import ConflictError, SupersededError
+from qlease.model.errors import ConflictError, InvalidInputError, SupersededError
 from qlease.model.testbed import TestbedSpec
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.catalog_api import ChangeMap, MapProgress
@@ -31,7 +31,6 @@ from qlease.protocol.layout import Layout, get_group_name, get_node_index, get_r
 from qlease.protocol.layout_changes import derive_next_layout
 from qlease.protocol.layout_history import AddTestbed, TestbedVersion
 from qlease.protocol.map_edits import REPAIR_DESCRIPTION, replace_members, undo_change
-from qlease.protocol.node import Kind, encode_payload
 from qlease.protocol.quorum import MembershipStatus
 from qlease.raft.replica import Replica
 from qlease.runtime.map_follower import MapFollower
@@ -48,6 +47,8 @@ _SETTLED_CYCLE_FACTOR: Final = 5
 _SILENT_TICKS: Final = 20
 # The shards fetch the heralds of the replaced workers from the old relays within this time.
 _HERALD_FETCH_TICKS: Final = 20
+# A gateway that gets no probe asks for the map within this time, together with its credentials.
+_GATEWAY_REFRESH_TICKS: Final = 20
 # The run numbers that the shards may still assign before they commit the next generation.
 _RUN_MARGIN: Final = 1 << 16
 _MAX_LISTED_NODE_COUNT: Final = 10
@@ -87,6 +88,7 @@ class MapController:
         self._max_foreign_version = 0
         # By node, the tick of the first unanswered probe.
         self._probe_ticks: dict[str, int] = {}
+        maps.has_policy = can_load_policy
         maps.handle_status = self._handle_status
         maps.subscribe(self._handle_map)
 
@@ -125,6 +127,10 @@ class MapController:
         if is_leader:
             self.maps.confirm_map()
         return self.maps.current
+
+    def encode_unknown_map(self, known_identity: tuple[int, int] | None) -> bytes:
+        """Return the response to `GetMap`."""
+        return b"" if (committed := self.get_committed_map()).identity == known_identity else encode_map(committed)
 
     def propose_first_map(self) -> None:
         """Begin an empty log with this node's map. The other groups may have outlived the catalog's data."""
@@ -204,13 +210,17 @@ class MapController:
                 "pair_lifetime_ms can rise only while no program runs or waits, because the "
                 f"{len(self._state.programs)} unfinished programs must use no pair beyond their own lifetime"
             )
-        processor_count = desired.processor_count
-        for record in self._state.programs.values() if processor_count < present.processor_count else ():
-            if (processor := max(record.demand.pinned_processors or [0])) >= processor_count:
-                raise ConflictError(
-                    f"program {record.program_id} is pinned to processor {processor}, which the update removes; "
-                    "wait until it has finished, or cancel it"
-                )
+        for program_id, processor in self._list_pinned_programs(present, desired).items():
+            raise ConflictError(
+                f"program {program_id} is pinned to processor {processor}, which the update removes; "
+                "wait until it has finished, or cancel it"
+            )
+
+    def _list_pinned_programs(self, present: TestbedSpec, desired: TestbedSpec) -> dict[str, int]:
+        """Return the highest pinned processor of each unfinished program that has one which `desired` lacks."""
+        records = self._state.programs.values() if desired.processor_count < present.processor_count else ()
+        processors = {record.program_id: max(record.demand.pinned_processors or [0]) for record in records}
+        return {key: processor for key, processor in processors.items() if processor >= desired.processor_count}
 
     def _handle_map(self, cluster_map: ClusterMap) -> None:
         names, self._names = self._names, cluster_map.list_node_names()
@@ -254,7 +264,7 @@ class MapController:
         version, history_id = identity = self.maps.current.identity
         is_authoritative = self._replica.is_leader and identity == self._committed_map.identity
         probe = MapProbe(version, self._encoded_map if has_map and version else None, history_id, is_authoritative)
-        self._environment.send(name, encode_payload(Kind.MAP, probe))
+        self.maps.send_probe(name, probe)
 
     def _continue_change(self, leader: CatalogLeader) -> None:
         change = (current := self.maps.current).change
@@ -274,8 +284,7 @@ class MapController:
             self.propose_map(replace(current, addresses=self.place_nodes(current, target)))
             return
         self._ready_tick_count = 0 if any(self._list_blockers(current, change)) else self._ready_tick_count + 1
-        has_old_heralds = change.phase == "switching" and _moves_heralds(current.layout, change.other_layout)
-        if self._ready_tick_count <= _HERALD_FETCH_TICKS * has_old_heralds:
+        if self._ready_tick_count <= self._count_waiting_ticks(current, change):
             return
         if current.layout.shard_count != change.other_layout.shard_count:
             current = replace(current, credential_version=self._state.credential_version)
@@ -290,6 +299,15 @@ class MapController:
         _logger.info("switching to the layout of the change `%s`", change.description)
         switching = replace(change, phase="switching", other_layout=current.layout)
         self.propose_map(replace(current, layout=layout, change=switching))
+
+    def _count_waiting_ticks(self, current: ClusterMap, change: MapChange) -> int:
+        """Return for how long the phase of `change` continues without a blocker."""
+        if change.phase == "starting":
+            return 0
+        is_new_testbed = current.layout.testbed_version != change.other_layout.testbed_version
+        has_old_gateway = is_new_testbed and any(map(self.is_silent, current.layout.list_gateways()))
+        has_old_heralds = _moves_heralds(current.layout, change.other_layout)
+        return max(_HERALD_FETCH_TICKS * has_old_heralds, _GATEWAY_REFRESH_TICKS * has_old_gateway)
 
     def _stop_outgoing_replicas(self) -> None:
         if not (names := self.maps.current.outgoing_replicas):
@@ -359,6 +377,13 @@ class MapController:
                 # Nothing aborts this change, and a region needs only one of its schedulers.
                 new_names = {name for name in new_names if not self.is_silent(name)}
             yield from _describe_nodes("no answer from the new nodes", new_names - statuses.keys())
+            if (policy := other.settings.placement) != layout.settings.placement:
+                names = {name for name in self._names if get_role(name) in ("catalog", "scheduler")}
+                names = {name for name in names if name in statuses or not self.is_silent(name)}
+                names -= {name for name, item in statuses.items() if not item.lacks_policy}
+                yield from _describe_nodes(f"the placement policy {policy} is not loaded by", names)
+            if program_ids := self._list_pinned_programs(layout.public_testbed, other.public_testbed):
+                yield from _describe_nodes("a removed processor has the pinned programs", set(program_ids))
             if other.protocol_version != layout.protocol_version:
                 able_names = {
                     name for name, item in statuses.items() if item.max_protocol_version >= other.protocol_version
@@ -394,6 +419,14 @@ class MapController:
             shards = {get_node_index(name) for name, status in statuses.items() if status.is_committed}
             missing = {f"ledger-{shard}" for shard in range(current.target_layout.shard_count) if shard not in shards}
             yield from _describe_nodes("no leader has committed the map in", missing)
+
+
+def can_load_policy(layout: Layout) -> bool:
+    try:
+        load_policy(layout.settings.placement)
+    except InvalidInputError:
+        return False
+    return True
 
 
 def _updates_testbed(cluster_map: ClusterMap) -> bool:

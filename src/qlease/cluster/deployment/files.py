@@ -13,7 +13,15 @@ import msgspec
 
 from qlease.cluster.changes import fetch_map, query_map
 from qlease.cluster.checked_records import load_replica_superblock
-from qlease.cluster.config import ClusterConfig, list_peers, list_replicas, read_config, store_cached_map, write_config
+from qlease.cluster.config import (
+    ClusterConfig,
+    list_peers,
+    list_replicas,
+    read_cached_map,
+    read_config,
+    store_cached_map,
+    write_config,
+)
 from qlease.cluster.credentials import create_secrets, load_credentials
 from qlease.cluster.deployment.inventory import match_host_name, normalize_host_name
 from qlease.cluster.deployment.placement import list_gateway_hosts, list_known_hosts
@@ -113,7 +121,7 @@ def exec_host_supervisor(config_directory: Path, data_directory: Path, host: str
     if config.is_local:
         raise InvalidInputError(f"{source.path} holds a single-machine cluster; start it with `qlease cluster up`")
     check_seal(config, source.cluster_file, directory)
-    host = _find_host(config, host)
+    host, host_config = _find_host_config(config, source, directory, host)
     load_credentials(source, config.use_tls)
     create_directory(directory.path)
     check_data_directory(directory)
@@ -128,7 +136,7 @@ def exec_host_supervisor(config_directory: Path, data_directory: Path, host: str
         for name in list_replicas(config.layout):
             checker.check_replica(name)
         _check_replicas_are_assigned(directory, config, host, is_plan_directory)
-        check_conversion_space(map(directory.get_node_directory, config.group_nodes_by_host()[host]))
+        check_conversion_space(map(directory.get_node_directory, host_config.group_nodes_by_host()[host]))
         claim_host_directory(directory, config)
         store_host_seal(directory, config)
         if not is_plan_directory:
@@ -136,6 +144,8 @@ def exec_host_supervisor(config_directory: Path, data_directory: Path, host: str
                 if not link.is_symlink() or link.readlink() != target:
                     link.unlink(missing_ok=True)
                     link.symlink_to(target)
+        if host_config is not config and host_config.cached_map is not None:
+            store_cached_map(directory, host_config.cached_map)
         _replace_cached_map(directory)
         os.set_inheritable(lock.fileno(), True)
         command = build_supervisor_command(SupervisorOptions(str(directory.path), restart=restart, host=host))
@@ -218,6 +228,19 @@ def _rename_inventory_host(path: Path, old_host: str, new_host: str) -> bool:
     write_file_atomically(path, pattern.sub(rb"\g<1>%s\2" % new_host.encode(), content), path.stat().st_mode & 0o777)
     variables = [rest for _, rest in pattern.findall(content)]
     return bool(variables) and not any(b"_host" in rest for rest in variables)
+
+
+def _find_host_config(
+    config: ClusterConfig, source: ClusterDirectory, directory: ClusterDirectory, requested_host: str | None
+) -> tuple[str, ClusterConfig]:
+    """Return this host's name, and a configuration in which it has nodes. Only the map has those of later changes."""
+    with contextlib.suppress(InvalidInputError):
+        return _find_host(config, requested_host), config
+    with contextlib.suppress(InvalidInputError):
+        cached_config = config.with_map(read_cached_map(directory) or config.cluster_map)
+        return _find_host(cached_config, requested_host), cached_config
+    config = config.with_map(choose_map_copy(query_map_copies(ClusterHandle(source)), None) or config.cluster_map)
+    return _find_host(config, requested_host), config
 
 
 def _find_host(config: ClusterConfig, requested_host: str | None) -> str:

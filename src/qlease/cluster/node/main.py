@@ -114,6 +114,10 @@ async def serve_node(
         if priorities.may_raise_priority(config):
             _add_step_hook(runner, priorities.build_core_yielder())
         maps = node.maps
+        if get_role(name) == "scheduler":
+            from qlease.catalog.controllers.map_changes import can_load_policy
+
+            maps.has_policy = can_load_policy
         runner.start(node)
     map_cache = MapCache(maps, cached_map, addresses, directory, lambda: runner.fail(RestartRequestedError()))
     coroutines.append(map_cache.keep_file())

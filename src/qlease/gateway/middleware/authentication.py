@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from aiohttp import hdrs, web
@@ -17,7 +17,6 @@ from qlease.protocol.tokens import hash_token
 
 # A copy is refreshed in the background from this share of `token_refresh_s` on. The rest covers a read barrier.
 _EARLY_REFRESH_SHARE = 0.75
-_MAP_POLL_INTERVAL_S = 0.01
 
 
 class Identity(NamedTuple):
@@ -45,8 +44,8 @@ class Authenticator:
     """
 
     def __init__(self, backend: Backend, limits: GatewayLimits, read_clock: Callable[[], float] = time.monotonic):
-        # Returns whether the gateway's map is of the present history. It gets no credentials before that.
-        self.request_map_confirmation: Callable[[], bool] = lambda: True
+        # Runs with each refresh of the credentials, which fails if this does.
+        self.refresh_map: Callable[[], Awaitable[None]] | None = None
         self._backend = backend
         self._limits = limits
         self._read_clock = read_clock
@@ -143,18 +142,11 @@ class Authenticator:
             self._refresh = _Refresh(task, self._read_clock())
         return self._refresh
 
-    async def _wait_for_map_confirmation(self) -> None:
-        deadline = self._read_clock() + self._limits.backend_timeout_s
-        while not self.request_map_confirmation():
-            if self._read_clock() > deadline:
-                raise UnavailableError("the catalog has not confirmed this gateway's cluster map")
-            await asyncio.sleep(_MAP_POLL_INTERVAL_S)
-
     async def _fetch_credentials(self) -> Credentials:
         known, started_at, task = self._credentials, self._read_clock(), asyncio.current_task()
         try:
-            update = await self._backend.call_catalog(GetCredentials(known.digest), Credentials | None)
-            await self._wait_for_map_confirmation()
+            call = self._backend.call_catalog(GetCredentials(known.digest), Credentials | None)
+            update = await call if self.refresh_map is None else (await asyncio.gather(call, self.refresh_map()))[0]
         finally:
             # A response that raced with an invalidation may predate it, and is not kept.
             is_current = self._refresh is not None and self._refresh.task is task

@@ -30,6 +30,7 @@ from qlease.cluster.node.trace_file import (
     read_exit_time,
 )
 from qlease.cluster.options import count_usable_cores
+from qlease.cluster.stored_map import find_later_map
 from qlease.cluster.supervisor.control import NotRunningError
 from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import Testbed
@@ -121,6 +122,8 @@ def _run_audit(
     check_seal(cluster.config, cluster.directory.cluster_file, cluster.directory)
     if not cluster.config.is_local and not cluster.directory.nodes.exists():
         raise InvalidInputError(f"{cluster.data_directory} has no node's data; run the plan's collect.yml first")
+    if (cluster_map := find_later_map(cluster.directory, cluster.config)) is not None:
+        cluster.use_map(cluster_map)
     all_shards = range(cluster.layout.shard_count)
     if unknown_shards := [shard for shard in shards if shard not in all_shards]:
         raise InvalidInputError(f"shard {unknown_shards[0]} does not exist; the shards are 0 to {all_shards[-1]}")

@@ -6,6 +6,7 @@ from typing import Any, Final
 
 from qlease.compiler.pipeline import compile_payload
 from qlease.gateway.backend import Backend
+from qlease.gateway.map_refresh import MapRefresher
 from qlease.gateway.middleware.authentication import Authenticator
 from qlease.gateway.middleware.stalls import StallMonitor
 from qlease.gateway.monitoring.health import HealthMonitor
@@ -42,8 +43,8 @@ class SimulatedGateway(AsyncRequestClient):
         self._stalls = StallMonitor(loop.time)
         loop.call_soon(lambda: loop.create_task(self._stalls.run()))
 
-    def await_confirmation(self, maps: MapFollower) -> None:
-        self._authenticator.request_map_confirmation = maps.request_confirmation
+    def follow_maps(self, maps: MapFollower) -> None:
+        self._authenticator.refresh_map = MapRefresher(self._backend, maps).refresh_map
 
     def submit_program(self, token: str, body: bytes, key: str, is_first: bool, respond: Callable[[Any], None]) -> None:
         """Pass the `ProgramStatus` or the `QleaseError` to `respond`. Any other exception ends the simulation."""
