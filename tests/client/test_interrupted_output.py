@@ -4,10 +4,14 @@ import errno
 import itertools
 import os
 import sys
+from pathlib import Path
+from unittest import mock
 
 import pytest
 
+from qlease import InvalidInputError
 from qlease.client.records import output_directory
+from tests.expected_failures import expect_error
 
 WRITERS = {name: lambda path: path.write_text(path.name) for name in ("first.csv", "nested/second.csv")}
 
@@ -58,3 +62,15 @@ def test_file_of_a_concurrent_writer_is_kept(tmp_path, monkeypatch, text):
     with pytest.raises(FileExistsError):
         output_directory.add_files(tmp_path, WRITERS)
     assert (tmp_path / "first.csv").read_text() == text
+
+
+@expect_error("an empty file reserves the name until the rename", InvalidInputError, "the output would replace")
+@pytest.mark.parametrize("file_system", [False], indirect=True)
+def test_repetition_completes_the_files_after_a_kill_without_hard_links(tmp_path):
+    # A killed process runs no handler, so nothing is unlinked.
+    with (
+        mock.patch.multiple(Path, replace=mock.Mock(side_effect=SystemExit), unlink=mock.Mock()),
+        pytest.raises(SystemExit),
+    ):
+        output_directory.add_files(tmp_path, WRITERS)
+    assert [path.read_text() for path in output_directory.add_files(tmp_path, WRITERS)] == ["first.csv", "second.csv"]
