@@ -15,7 +15,7 @@ from qlease.protocol.herald_copies import FIRST_HERALD_NUMBER, HeraldCopy
 from qlease.protocol.ledger_api import WorkerStatus
 from qlease.protocol.node import Environment, Kind, encode_payload
 from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns, compute_report_delay_ns
-from qlease.protocol.reports import Grant, Heartbeat, ReadyReport, RunPlan, SeenHistory
+from qlease.protocol.reports import Grant, Heartbeat, Lease, ReadyReport, RunPlan, SeenHistory
 
 HEARTBEAT_INTERVAL_NS = 100 * MILLISECOND
 # An acknowledgement comes with the next renewal, and may be this much later.
@@ -35,6 +35,14 @@ class _SealedReport(NamedTuple):
     max_lag_us: int
     first_birth_us: int
     latest_ns: int
+
+
+class PendingGrant(NamedTuple):
+    """An accepted grant that applies at `due_ns`. `arrival_ns` is its declared arrival."""
+
+    due_ns: int
+    arrival_ns: int
+    grant: Grant
 
 
 class ShardSession:
@@ -79,8 +87,11 @@ class ShardSession:
         self._network_lag_ns: int | None = None
         self._max_offset_ns: int | None = None
         self.next_run = 0
-        self.leased_runs: set[int] = set()
+        self.leases: dict[int, Lease] = {}
+        self.pending_grants: deque[PendingGrant] = deque()
+        # The leased runs that the worker has not started. Those with a whole plan have it, and their earliest start.
         self.missing_runs: set[int] = set()
+        self.queued_plans: dict[int, tuple[RunPlan, int]] = {}
         self.sent_frame_count = 0
         self._fetcher = PlanFetcher()
         self._leader = replicas[0]
@@ -101,7 +112,7 @@ class ShardSession:
     @property
     def is_idle(self) -> bool:
         is_reporting = self._seen.sequence + 1 < self.next_sequence or self.report != self._empty_report
-        return not (self._is_granted or self.leased_runs or is_reporting or self._early_rows)
+        return not (self._is_granted or self.leases or is_reporting or self._early_rows)
 
     @property
     def are_heralds_listed(self) -> bool:
@@ -161,20 +172,36 @@ class ShardSession:
             self.grant_arrival_ns = max(self.grant_arrival_ns, now_ns + delay_ns)
         return is_addressee
 
-    def complete_plans(self, grant: Grant) -> dict[int, RunPlan]:
-        """Return, by run, the plans that `grant` completes, and ask for the next pieces of the others."""
-        last_request = self._fetcher.get_request()
-        plans = self._fetcher.complete_plans(grant)
+    def apply_due_grants(self, network_offset_ns: int) -> set[int] | None:
+        """Return the runs that the due grants revoke, or None if no grant is due.
+
+        Each grant lists all leases, so only the last one's count. A worker that has fallen behind thus starts no run
+        that is already revoked.
+        """
+        grants, now_ns = self.pending_grants, self._timeline.now_ns
+        if not grants or grants[0].due_ns > now_ns:
+            return None
+        last_request, known_runs, plans = self._fetcher.get_request(), set(self.leases), self.queued_plans
+        while grants and grants[0].due_ns <= now_ns:
+            _, arrival_ns, grant = grants.popleft()
+            for run, plan in self._fetcher.complete_plans(grant).items():
+                plans[run] = plan, arrival_ns + network_offset_ns
+            leases = {lease.run: lease for lease in grant.leases}
+            known_runs.update(leases)
+            self.expires_ns = max(self.expires_ns, grant.expires_ns)
+        self.missing_runs = (leases.keys() & self.missing_runs) | (leases.keys() - self.leases.keys())
+        self.queued_plans = {run: item for run, item in plans.items() if run in self.missing_runs}
+        self.leases, self.next_run = leases, grant.next_run
         if self._fetcher.get_request() not in (None, last_request):
             self.send_heartbeat()
-        return plans
+        return known_runs - leases.keys()
 
     def send_heartbeat(self) -> None:
         self._heartbeat_ns = now_ns = self._timeline.now_ns
         payload, recipients = self._encode_heartbeat(), [self._leader]
         if now_ns - self._granted_ns > self._leader_timeout_ns:
             recipients = self._replicas
-        elif now_ns >= self._successor_due_ns and self.leased_runs:
+        elif now_ns >= self._successor_due_ns and self.leases:
             self._successor_due_ns = now_ns + SUCCESSOR_INTERVAL_NS
             recipients += [replica for replica in self._replicas if replica != self._leader][:SUCCESSOR_COUNT]
         for replica in recipients:
@@ -244,7 +271,7 @@ class ShardSession:
             self._early_rows.popleft()[1]()
 
     def _encode_heartbeat(self) -> bytes:
-        missing_runs = sorted(self.missing_runs - self._fetcher.incomplete_plans.keys())
+        missing_runs = sorted(self.missing_runs.difference(self._fetcher.incomplete_plans, self.queued_plans))
         network_lag_ns = self._min_offset_ns - self._timeline.network_offset_ns
         fields = (missing_runs, self._get_status(), self._fetcher.get_request(), network_lag_ns, self._seen)
         return encode_payload(Kind.HEARTBEAT, Heartbeat(self._timeline.now_ns, *fields))
@@ -277,7 +304,7 @@ class ShardSession:
 
     def _mark_complete(self, time_ns: int) -> None:
         """Declare that every herald before `time_ns` is recorded. A leased worker must, even with no news."""
-        is_leased = self.leased_runs and time_ns < self.expires_ns
+        is_leased = self.leases and time_ns < self.expires_ns
         is_due = is_leased and time_ns + self.report_interval_ns - self._complete_ns > MAX_REPORT_INTERVAL_NS
         if is_due or self.report != self._empty_report:
             self._complete_ns, self.report.complete_us = time_ns, time_ns // 1000

@@ -24,7 +24,7 @@ from qlease.devices.region.control import Controller
 from qlease.devices.region.lending import RegionalController
 from qlease.devices.region.processing import StepProcessor
 from qlease.devices.relay_client import RelayClient
-from qlease.devices.shard_session import HEARTBEAT_INTERVAL_NS, ShardSession
+from qlease.devices.shard_session import HEARTBEAT_INTERVAL_NS, PendingGrant, ShardSession
 from qlease.devices.timeline import Timeline
 from qlease.ledger.finality import compute_timeouts
 from qlease.model.testbed import Testbed
@@ -100,8 +100,10 @@ class Worker:
         self._processor_delays_ns = {index: testbed.processors[index].one_way_delay_ns for index in served}
         self._timer_due_ns = self._window_start_ns = self._paced_ns = timeline.now_ns
         self._turn_start_ns: int | None = None
+        self._computed_ns = timeline.now_ns - 1
         self._fault_counts = Counter[str]()
         self._faulted_sessions: dict[ShardSession, None] = {}
+        self._starting_sessions: dict[ShardSession, None] = {}
         self._is_idle = True
         self._lag_ns = self._busy_ns = self._window_busy_ns = 0
         self._busy_fraction = 0.0
@@ -134,17 +136,22 @@ class Worker:
         start_ns = timeline.now_ns if self._turn_start_ns is None else self._turn_start_ns
         timeline.run_due_timers(MAX_TURN_NS)
         self._clock.read_clock()
-        if self._processor and self._processor.loads:
-            self._processor.advance()
-            self._processor.loads.run_steps()
         # Released steps leave before the next turn is computed.
-        if self._controller and not self._controller.copier.advance():
-            self._controller.advance()
+        has_released = self._controller is not None and self._controller.copier.advance()
+        # Reports and heartbeats are timers. Those that fell due during the last computation precede the next one.
+        if timeline.get_next_due_ns() > self._computed_ns:
+            self._start_queued_runs()
+            if self._processor and self._processor.loads:
+                self._processor.advance()
+                self._processor.loads.run_steps()
+            if self._controller and not has_released:
+                self._controller.advance()
+            self._clock.read_clock()
+            self._computed_ns = timeline.now_ns
         for channel in self._channels.values():
             if channel.outbox:
                 channel.flush()
         if self._processor:
-            self._clock.read_clock()
             self._processor.advance()
         while self._faulted_sessions:
             self._faulted_sessions.popitem()[0].seal_report()
@@ -153,7 +160,7 @@ class Worker:
         if self._controller:
             self._controller.record_turn(timeline.now_ns - start_ns)
         devices_ns = [part.get_next_due_ns() for part in (self._controller, self._processor) if part]
-        due_ns = min([NEVER_NS, *devices_ns]) - self._clock.offset_ns
+        due_ns = timeline.now_ns if self._starting_sessions else min([NEVER_NS, *devices_ns]) - self._clock.offset_ns
         if due_ns > timeline.now_ns:
             due_ns = max(due_ns, start_ns + self._host.pacing.min_tick_ns)
         resend_ns = self._controller.copier.get_next_due_ns() if self._controller else NEVER_NS
@@ -195,6 +202,7 @@ class Worker:
             busy_runs=[
                 *(self._controller.list_busy_runs() if self._controller else ()),
                 *(self._processor.loads if self._processor else ()),
+                *(run for session in self._starting_sessions for run in session.queued_plans),
             ],
             relay_loss_count=self._relay.losses.count_losses(),
             fault_counts=dict(self._fault_counts),
@@ -206,12 +214,13 @@ class Worker:
         """Have every run rolled back, and start no other."""
         self._clock.read_clock()
         self._shutdown_runs = list(self._host.runs.values())
+        self._starting_sessions.clear()
         for run in self._shutdown_runs:
             self._fault_run(run, "shutdown")
 
     def is_drained(self) -> bool:
         """Return whether the shards have listed every herald, and revoked the runs that `begin_shutdown` stopped."""
-        return all(run.number not in run.session.leased_runs for run in self._shutdown_runs or ()) and all(
+        return all(run.number not in run.session.leases for run in self._shutdown_runs or ()) and all(
             session.are_heralds_listed for session in self._host.sessions.values()
         )
 
@@ -300,32 +309,42 @@ class Worker:
                 self._controller.copier.record_listed_count(shard, grant.listed_herald_count)
             # The controller computes a lead before the clock, so the grant takes effect at its declared arrival.
             session.grant_due_ns = max(session.grant_due_ns, session.grant_arrival_ns - self._host.pacing.lead_ns)
-            timeline.schedule(session.grant_due_ns, self._apply_grant, (session, grant, session.grant_arrival_ns))
+            session.pending_grants.append(PendingGrant(session.grant_due_ns, session.grant_arrival_ns, grant))
+            timeline.schedule(session.grant_due_ns, self._apply_grants, session)
 
-    def _apply_grant(self, item: tuple[ShardSession, Grant, int]) -> None:
-        session, grant, arrival_ns = item
+    def _apply_grants(self, session: ShardSession) -> None:
+        """Stop the revoked runs at once. New ones only join a queue, so that no report waits behind them."""
         host = self._host
         self._clock.read_clock()
-        plans = session.complete_plans(grant)
-        leased_runs = {lease.run for lease in grant.leases}
-        for number in sorted(session.leased_runs - leased_runs):
+        if (revoked_runs := session.apply_due_grants(self._clock.offset_ns)) is None:
+            return
+        for number in sorted(revoked_runs):
             if number in host.runs:
                 self._stop_run(host.runs[number])
             session.add_stopped_run(number)
-        session.missing_runs = (session.missing_runs & leased_runs) | (leased_runs - session.leased_runs)
-        session.leased_runs, session.next_run = leased_runs, grant.next_run
-        session.expires_ns = max(session.expires_ns, grant.expires_ns)
-        for lease in grant.leases:
-            if lease.run in plans and lease.run in session.missing_runs and self._shutdown_runs is None:
-                self._start_run(plans[lease.run], lease, session, arrival_ns + self._clock.offset_ns)
-            elif (run := host.runs.get(lease.run)) is not None and lease != run.lease:
+        for number, lease in session.leases.items():
+            if (run := host.runs.get(number)) is not None and lease != run.lease:
                 run.lease = lease
                 if self._controller:
                     self._controller.apply_lease(run)
+        if session.queued_plans and self._shutdown_runs is None:
+            self._starting_sessions.setdefault(session)
         if self._controller:
             self._controller.resume_runs()
-        if self._is_idle and leased_runs:
+        if self._is_idle and session.leases:
             self._schedule_timers(is_idle=False)
+
+    def _start_queued_runs(self) -> None:
+        """Take the shards in turn, for at most `MAX_TURN_NS`."""
+        sessions, end_ns = self._starting_sessions, self._timeline.now_ns + MAX_TURN_NS
+        while sessions and self._timeline.now_ns < end_ns:
+            del sessions[session := next(iter(sessions))]
+            if session.queued_plans:
+                plan, earliest_ns = session.queued_plans.pop(next(iter(session.queued_plans)))
+                self._start_run(plan, session.leases[plan.run], session, earliest_ns)
+                self._clock.read_clock()
+            if session.queued_plans:
+                sessions[session] = None
 
     def _start_run(self, plan: RunPlan, lease: Lease, session: ShardSession, earliest_ns: int) -> None:
         host = self._host

@@ -72,6 +72,8 @@ class Controller(Generic[SchedulerT]):
         self._waiting: dict[int, WaitingRun] = {}
         # The waiting runs that are ready.
         self._loads = LoadQueue(host)
+        # Those that are ready, but whose shard's leases have expired.
+        self._unleased_runs: dict[int, None] = {}
         self._started: set[int] = set()
         is_backbone = worker == host.layout.controller and bool(host.layout.regional_controllers)
         self._gate = StartGate(host.events.real_ns) if is_backbone else None
@@ -104,7 +106,8 @@ class Controller(Generic[SchedulerT]):
             self._queue_if_ready(self._host.runs[message.run])
 
     def resume_runs(self) -> None:
-        for number in [number for number in self._waiting if number not in self._held_runs]:
+        numbers, self._unleased_runs = self._unleased_runs, {}
+        for number in numbers:
             self._queue_if_ready(self._host.runs[number])
 
     def apply_lease(self, run: Run) -> None:
@@ -116,6 +119,7 @@ class Controller(Generic[SchedulerT]):
         self._loads.remove_run(run)
         self._held_runs.pop(run, None)
         self._waiting.pop(run, None)
+        self._unleased_runs.pop(run, None)
         self._started.discard(run)
         self.scheduler.stop_run(run)
 
@@ -162,7 +166,7 @@ class Controller(Generic[SchedulerT]):
             return
         for session in host.sessions.values():
             if not self._is_leased(session.expires_ns):
-                for number in sorted(session.leased_runs & self._started):
+                for number in sorted(self._started.intersection(session.leases)):
                     host.fault_run(host.runs[number], "lease_expired")
         backlog_ns = max(self.backlog.drained_ns - events.real_ns, 0)
         earliest_ns = events.real_ns + self._pacing.pause_lead_ns + BACKLOG_WAIT_COUNT * backlog_ns
@@ -209,9 +213,12 @@ class Controller(Generic[SchedulerT]):
 
     def _queue_if_ready(self, run: Run) -> None:
         waiting = self._waiting[run.number]
-        if waiting.missing_workers or run.number in self._loads or not self._is_leased(run.session.expires_ns):
+        if waiting.missing_workers or run.number in self._loads:
             return
-        if not (self._gate and self._gate.try_hold(run, waiting.plan, len(self._started) + len(self._loads))):
+        self._unleased_runs.pop(run.number, None)
+        if not self._is_leased(run.session.expires_ns):
+            self._unleased_runs[run.number] = None
+        elif not (self._gate and self._gate.try_hold(run, waiting.plan, len(self._started) + len(self._loads))):
             self._queue_load(run.number)
 
     def _start_run(self, number: int) -> Steps[None]:

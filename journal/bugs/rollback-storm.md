@@ -1,0 +1,16 @@
+# A slow backbone rolled back all of its programs, again and again
+
+- Finder: an independent model, on 400 hosts without a fault, and then on one machine with the backbone throttled to 12% of a core.
+- Symptom: 800 small crossing programs were rolled back 7,302 times in 40 s, and nothing committed for 11 s at a time. Release 0.7.0 had 12,143 rollbacks and no result.
+- Measured cause: 94% of the rollbacks were `late_report`. A worker kept grants, reports and heartbeats in one heap of timers, ran it for 2 ms, and then computed a whole turn.
+  On the slow host that was one or two timers in every 60 to 100 ms, so reports left up to 700 ms late. The shard revoked every run and granted new ones. Each grant started
+  its runs within one timer, even if the next grant in the heap had already revoked them.
+- Fix:
+  - The timers that fell due during one computation all run before the next.
+  - Of a shard's due grants, only the last one's leases count.
+  - New runs start from a queue, for at most 2 ms in a turn. A controller no longer scans its waiting runs for each grant.
+- Wrong guess: that the backlog of grants was the whole cause. The last two changes alone left 7,164 rollbacks. A log of the timers' lateness then showed a heap of only 10 to 35 timers.
+- Result: 795 and 927 rollbacks, 141,262 and 132,564 operations, and no gap, in two runs on eight shared cores.
+- Open: nothing limits the small crossing programs that run at once. When the backbone's turns grow so long that it announces its time late, the regions have its runs rolled back
+  as `backbone_silent`. That timeout cannot simply go, because a region computes none of its own runs meanwhile. The limit belongs in the scheduler.
+- Tests: `tests/devices/test_grant_backlog.py`.
