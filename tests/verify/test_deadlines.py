@@ -86,6 +86,39 @@ def test_tightest_deadline_of_a_program_with_phases_is_met(statements):
     assert job.status.deadline_s / 2 < job.status.finished_at - job.status.submitted_at <= job.status.deadline_s
 
 
+CONDITIONS = "".join(f"if (c == {index % 2}) x q[{index}];" for index in range(250))
+CHAIN = "for int i in [1:60] { cx q[0], q[1]; cx q[1], q[2]; cx q[2], q[3]; cx q[3], q[0]; }"
+
+
+@pytest.mark.parametrize(
+    ("statements", "partition", "executions", "lease_window"),
+    [
+        (f"bit[250] c; c = measure q; {CONDITIONS}", (0,) * 250, 8, 256),
+        ("delay[4s] q;", (0,) * 200, 1, 8),
+        (f"{CHAIN} delay[700ms] q[4];", (0, 4, 8, 12, 1), 1, 1024),
+    ],
+    ids=["wide conditions", "more delays than leases", "chain beside a delay"],
+)
+def test_tightest_deadline_allows_for_work_off_the_critical_path(statements, partition, executions, lease_window):
+    settings = Settings(lease_window=lease_window)
+    cluster = SimulatedCluster(build_layout(build_line_testbed(13), coordinator_count=1, settings=settings))
+    cluster.wait_until_ready()
+    source = f'OPENQASM 3; include "stdgates.inc"; qubit[{len(partition)}] q; {statements}'
+    submission = Submission(source, partition=partition, pinned=True, executions=executions, shots=0, deadline_s=1e3)
+    assert measure_lateness_s(cluster, submit_with_tightest_deadline(cluster, submission)) <= 0
+
+
+def test_simultaneous_delays_keep_their_leases_beside_their_users_other_runs():
+    settings = Settings(lease_window=16, adaptive_running_limit=False)
+    cluster = SimulatedCluster(build_layout(build_line_testbed(3), coordinator_count=1, settings=settings))
+    source = "OPENQASM 3; qubit[{0}] q; delay[{1}s] q;"
+    for _ in range(40):
+        cluster.submit(Submission(source.format(1, 20), partition=(1,), pinned=True, shots=0))
+    cluster.run_until(2 * SECOND)
+    submission = Submission(source.format(100, 4), partition=(0,) * 100, pinned=True, shots=0, deadline_s=1e3)
+    assert measure_lateness_s(cluster, submit_with_tightest_deadline(cluster, submission)) <= 0
+
+
 def test_tightest_deadline_is_met_on_a_grid_with_two_communication_qubits():
     spec = TestbedSpec(processor_count=16, links=build_grid_links(4, 4), communication_qubits=2)
     cluster = SimulatedCluster(build_layout(spec, 2, coordinator_count=1))

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 import rustworkx
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from qlease.compiler.frame import CompiledFrame, compile_frame, pack_column
@@ -21,7 +22,7 @@ from qlease.compiler.phases import compute_phase_factor
 from qlease.model.circuit import PARAMETER_COUNTS, Circuit, Gate, view_int32
 from qlease.model.errors import LimitExceededError
 from qlease.model.frame import CorrectionMode
-from qlease.model.graph import EVERY_PART, ProgramGraph, argsort_indices
+from qlease.model.graph import EVERY_PART, ProgramGraph, argsort_indices, compute_lease_divisor
 from qlease.model.part_graph import GATE, MEASUREMENT, REMOTE, PartGraph, Role, encode_part_graph
 from qlease.model.program import Demand, PathLength
 from qlease.model.repetition import repeat_demand
@@ -81,8 +82,12 @@ def analyze_dependencies(
     *,
     pinned_processors: tuple[int, ...] | None = None,
     deadline_s: float | None = None,
+    can_add_bounds: bool = True,
 ) -> Dependencies:
-    """Return the dependencies of `circuit`. `parts[qubit]` must number the parts from 0 without gaps."""
+    """Return the dependencies of `circuit`. `parts[qubit]` must number the parts from 0 without gaps.
+
+    `can_add_bounds` permits the fields that only the `Demand` of a program with a deadline has.
+    """
     count = circuit.operation_count
     qubit_parts = np.asarray(parts, dtype=np.int64)
     part_count = int(qubit_parts.max(initial=0)) + 1
@@ -134,7 +139,26 @@ def analyze_dependencies(
         phase_factor=phase_factor,
         **length._asdict(),
     )
+    if deadline_s is not None and can_add_bounds:
+        demand = _add_bounds(demand, edges, operations, times)
     return Dependencies(repeat_demand(demand, executions), circuit, edges, classical, operations, remaining_ns)
+
+
+def _add_bounds(demand: Demand, edges: _Edges, operations: _Operations, times: _StepTimes) -> Demand:
+    """Add what can delay a program, although it is not on the nominal critical path."""
+    kinds, delays_ns, remote_depth, correction_depth = operations.kinds, operations.delays_ns, 0, 0.0
+    if demand.edges or demand.signal_edges:
+        undelayed = operations._replace(delays_ns=np.zeros_like(delays_ns))
+        _, path, correction_ns = _find_critical_path(edges, undelayed, times._replace(gate_ns=0, measurement_ns=0))
+        remote_depth, _, correction_depth, _, _ = _measure_path(path, correction_ns, undelayed, times)
+    local_ns = times.gate_ns * int((kinds == GATE).sum()) + times.measurement_ns * int((kinds == MEASUREMENT).sum())
+    return replace(
+        demand,
+        lease_divisor=compute_lease_divisor(len(edges.sources), len(kinds)),
+        total_local_ns=local_ns + int(delays_ns.sum()),
+        max_remote_depth=remote_depth,
+        max_correction_depth=correction_depth,
+    )
 
 
 def build_graph(dependencies: Dependencies) -> ProgramGraph:

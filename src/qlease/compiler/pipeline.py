@@ -173,6 +173,7 @@ def _choose_program(circuit: Circuit, submission: Submission, target: _Target) -
             corrections=target.context.settings.correction_mode,
             pinned_processors=partition.pinned_processors,
             deadline_s=submission.deadline_s,
+            can_add_bounds=target.context.protocol_version >= RELEASE_0_8_VERSION,
         )
         demand = msgspec.structs.replace(dependencies.demand, options=submission.get_run_options())
         if submission.min_pair_fidelity or submission.purification_rounds:

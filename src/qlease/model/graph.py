@@ -15,6 +15,8 @@ if TYPE_CHECKING:
 
 # The `successor_parts` value of an edge through a classical bit, which every part of the successor waits for.
 EVERY_PART: Final = -1
+# A program whose operations have more edges than this on average gets a smaller lease window.
+_EDGES_PER_LEASE = 4
 
 
 class ProgramGraph(msgspec.Struct, frozen=True):
@@ -64,3 +66,11 @@ def add_predecessors(graph: ProgramGraph) -> ProgramGraph:
     return msgspec.structs.replace(
         graph, predecessor_starts=predecessor_starts.tobytes(), predecessor_steps=predecessor_steps.tobytes()
     )
+
+
+def compute_lease_divisor(edge_count: int, operation_count: int) -> int:
+    """Return the divisor of a program's lease window.
+
+    The time of a shard's join follows the edges of its operations, and conditions can give each of them thousands.
+    """
+    return max(edge_count // (_EDGES_PER_LEASE * max(operation_count, 1)), 1)

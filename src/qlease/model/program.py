@@ -134,7 +134,10 @@ class Demand(msgspec.Struct, frozen=True):
     and `local_path_ns` includes it.
     With `repetition_count`, the program has that many default executions, and is placed and routed like one of them.
     The programs with one `sequential_batch_id` run one at a time. `pair_lifetime_ms` is that of the program's version
-    of the testbed, which an update does not change. These three need `RELEASE_0_8_VERSION`.
+    of the testbed, which an update does not change.
+    A program with a deadline has four more fields. `lease_divisor` is that of `compute_lease_divisor`, and
+    `total_local_ns` sums the durations of all local operations. `max_remote_depth` and `max_correction_depth` are those
+    of the chain that is longest without its local operations. These seven fields need `RELEASE_0_8_VERSION`.
     """
 
     qubit_counts: tuple[int, ...]
@@ -163,6 +166,10 @@ class Demand(msgspec.Struct, frozen=True):
     repetition_count: int | UnsetType = UNSET
     sequential_batch_id: str | UnsetType = UNSET
     pair_lifetime_ms: float | UnsetType = UNSET
+    lease_divisor: int | UnsetType = UNSET
+    total_local_ns: int | UnsetType = UNSET
+    max_remote_depth: int | UnsetType = UNSET
+    max_correction_depth: float | UnsetType = UNSET
 
     @property
     def correction_wait_count(self) -> float:

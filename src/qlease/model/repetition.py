@@ -15,6 +15,9 @@ _ADDITIVE_FIELDS = (
     "output_bytes",
     "source_operation_count",
     "source_remote_operation_count",
+    "total_local_ns",
+    "max_remote_depth",
+    "max_correction_depth",
     *PathLength._fields,
 )
 
@@ -44,7 +47,7 @@ def _convert_totals(demand: Demand, convert: Callable[[Any, Any], Any]) -> Deman
     totals = {
         name: convert(value, increments.get(name, 0))
         for name in _ADDITIVE_FIELDS
-        if (value := getattr(demand, name)) is not None
+        if (value := getattr(demand, name)) not in (None, UNSET)
     }
     edges, signal_edges = (
         tuple((first, second, convert(weight, 0)) for first, second, weight in rows)

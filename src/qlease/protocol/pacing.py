@@ -141,7 +141,9 @@ def compute_deadline_window(settings: Settings, testbed: Testbed, demand: Demand
         return 0
     cycle_s = compute_slowest_cycle_ns(testbed) / SECOND
     cycle_count = demand.deadline_s * (1 - 1 / DEADLINE_SAFETY_FACTOR) / cycle_s
-    return min(math.ceil(demand.operation_count / max(cycle_count, 1)), compute_lease_window(settings, 1))
+    # An operation holds its lease for one cycle and its own duration.
+    lease_count = (demand.operation_count + (demand.total_local_ns or 0) / SECOND / cycle_s) / max(cycle_count, 1)
+    return min(math.ceil(lease_count) * (demand.lease_divisor or 1), compute_lease_window(settings, 1))
 
 
 def estimate_barrier_ns(testbed: Testbed, demand: Demand) -> int:

@@ -15,6 +15,7 @@ from qlease.ledger.state.records import LiveProgramRecord, OpenPair, RunRecord
 from qlease.ledger.stored.blob_store import PROGRAM_BLOB, BlobStore, is_migrated
 from qlease.ledger.stored.programs import ProgramStore
 from qlease.ledger.tables import pack_pair_rows
+from qlease.model.graph import compute_lease_divisor
 from qlease.model.placement_check import collect_hops
 from qlease.model.portable_math import compute_exp
 from qlease.model.program import Placement, PointRange, ProgramState, ProgramStatus
@@ -24,8 +25,6 @@ from qlease.protocol.reports import HeraldReport, Outcome, format_pair_id
 
 # A lease is extended in steps of this fraction of the window.
 LEASE_STEP_DIVISOR = 4
-# A program whose operations have more edges than this on average gets a smaller window.
-EDGES_PER_LEASE = 4
 
 
 class Program:
@@ -128,8 +127,7 @@ class Program:
     def extend_lease(self, window: int) -> bool:
         """Lease the most urgent operations, `window` ahead of the committed count. Return whether any were added."""
         record, progress = self.record, self.progress
-        # The time of a join follows the edges of its operations, and conditions can give each of them thousands.
-        window = max(window // max(len(progress.successor_steps) // (EDGES_PER_LEASE * progress.operation_count), 1), 1)
+        window = max(window // compute_lease_divisor(len(progress.successor_steps), progress.operation_count), 1)
         committed_count, max_limit = record.progress.committed_count, progress.total_count
         if self.compiled.demand.barrier_ns:
             # No later execution was leased, so the commits complete one execution after another.

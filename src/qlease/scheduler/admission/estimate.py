@@ -4,6 +4,7 @@ import numpy as np
 from scipy.special import gammainccinv
 
 from qlease.ledger.finality import compute_min_lookahead_ns
+from qlease.model.program import Demand
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.estimates import AdmissionEstimate, RuntimeCosts
 from qlease.protocol.pacing import (
@@ -74,7 +75,17 @@ def estimate_lease_time_s(network: Network, footprint: Footprint) -> float:
     cycle_s = (pacing.report_interval_ns + 2 * pacing.hold_ns) / SECOND + 2 * float(network.one_way_delay_s.max())
     if demand.deadline_s is not None:
         cycle_s = (compute_slowest_cycle_ns(network.testbed) + footprint.spans_regions * BACKBONE_DELAY_NS) / SECOND
-    return max(demand.operation_count / compute_lease_window(network.model.settings, 1) - 1, 0) * cycle_s
+    return max(demand.operation_count / _compute_idle_window(network, demand) - 1, 0) * cycle_s
+
+
+def _estimate_wave_time_s(network: Network, demand: Demand) -> float:
+    """Return a bound on what the lease window adds if it cannot hold an operation on every qubit at once."""
+    window = _compute_idle_window(network, demand)
+    return (demand.total_local_ns or 0) / SECOND / window if sum(demand.qubit_counts) > window else 0.0
+
+
+def _compute_idle_window(network: Network, demand: Demand) -> int:
+    return max(compute_lease_window(network.model.settings, 1) // (demand.lease_divisor or 1), 1)
 
 
 def estimate_host_time_s(network: Network, footprint: Footprint) -> float:
@@ -94,7 +105,8 @@ def _estimate_mean_host_time_s(network: Network, footprint: Footprint) -> float:
 def estimate_run_time_s(network: Network, footprint: Footprint, load: Load) -> float:
     """Return `estimate_duration_s`, extended where the lease window or the workers also limit the program."""
     bounds_s = [
-        estimate_duration_s(network, footprint, load, footprint.demand.phase_factor),
+        estimate_duration_s(network, footprint, load, footprint.demand.phase_factor)
+        + _estimate_wave_time_s(network, footprint.demand),
         estimate_lease_time_s(network, footprint),
     ]
     return max(float(np.linalg.norm(bounds_s, _NORM_EXPONENT)), estimate_host_time_s(network, footprint))

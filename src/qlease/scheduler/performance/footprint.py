@@ -138,9 +138,17 @@ class FootprintBuilder:
         get_delay_s, processors = network.one_way_delay_s.item, self._processors
         signals_s = [(get_delay_s(processors[a]) + get_delay_s(processors[b]), n) for a, b, n in demand.signal_edges]
         # The trips through a coordinator are those of corrections and of measured bits.
+        trip_times_s = [*self._correction_times_s, *signals_s]
         pairs_s, max_pairs_s = _sum_chain_s(self._pair_times_s, demand.remote_depth)
-        trips_s, max_trips_s = _sum_chain_s([*self._correction_times_s, *signals_s], demand.correction_wait_count)
+        trips_s, max_trips_s = _sum_chain_s(trip_times_s, demand.correction_wait_count)
         chain_s = local_s + pairs_s + trips_s
+        # The critical path is the longest at nominal times. Another may have more steps that exceed those times.
+        hidden_s = _sum_excess_s(
+            self._pair_times_s, network.nominal_pair_s, demand.remote_depth, demand.max_remote_depth or 0
+        )
+        hidden_s += _sum_excess_s(
+            trip_times_s, network.nominal_correction_s, demand.correction_depth or 0, demand.max_correction_depth or 0
+        )
         return Footprint(
             demand=demand,
             processors=np.array(self._processors, dtype=np.intp),
@@ -152,7 +160,7 @@ class FootprintBuilder:
             duration_s=max(chain_s, *works_s.values(), 1e-6),
             mean_hop_count=self._hop_count / divisor,
             has_alternative_routes=self._has_alternative_routes,
-            max_chain_s=local_s + max_pairs_s + max_trips_s,
+            max_chain_s=local_s + max_pairs_s + max_trips_s + hidden_s,
             route_shares=self._route_shares,
             pair_count=self._pair_count,
             max_step_s=max([self._max_latency_s, *(time_s for time_s, _ in signals_s)]) + local_s,
@@ -172,6 +180,14 @@ def _sum_chain_s(steps: list[tuple[float, float]], step_count: float) -> tuple[f
         total_s, total_count = total_s + time_s * count, total_count + count
     mean_s = step_count * total_s / max(total_count, 1)
     return mean_s, max(max_s, mean_s)
+
+
+def _sum_excess_s(steps: list[tuple[float, float]], nominal_s: float, step_count: float, max_count: float) -> float:
+    """Return the most by which the `steps` of a chain beyond `step_count`, up to `max_count`, exceed `nominal_s`."""
+    if max_count <= step_count:
+        return 0.0
+    added_s = _sum_chain_s(steps, max_count)[1] - _sum_chain_s(steps, step_count)[1]
+    return max(added_s - (max_count - step_count) * nominal_s, 0.0)
 
 
 def _estimate_local_path_s(network: Network, demand: Demand, processors: tuple[int, ...]) -> float:
