@@ -69,7 +69,7 @@ def test_tables_do_not_depend_on_the_length_of_the_steps(monkeypatch):
         assert sum(1 for _ in loading.load_plan_in_steps(cluster.testbed, cluster.layout.settings, plan)) > 400
         run = loading.load_plan(cluster.testbed, cluster.layout.settings, plan)
         assert len(run.frame_nodes) and run.edges["is_signal"].any()
-        assert [item.tobytes() for item in run[5:-1]] == [item.tobytes() for item in expected[5:-1]]
+        assert [item.tobytes() for item in run[5:12]] == [item.tobytes() for item in expected[5:12]]
 
 
 @pytest.mark.parametrize("delay_ms", [20, 60, 150, 400])

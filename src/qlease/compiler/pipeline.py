@@ -153,7 +153,7 @@ def _compile_circuit(circuit: Circuit, submission: Submission, target: _Target) 
     if program.demand.pair_noise is not None and context.numbered_links is not None:
         fields["pair_noise"] = extract_pair_noise(target.testbed, context.numbered_links)
     if context.protocol_version >= RELEASE_0_8_VERSION:
-        fields["pair_lifetime_ms"] = target.testbed.spec.pair_lifetime_ms
+        fields["pair_lifetime_ms"] = float(target.testbed.spec.pair_lifetime_ms)
         program = replace(program, changed_settings=context.list_changed_settings())
     source_demand = program.source_demand and replace(program.source_demand, **fields)
     return replace(program, demand=replace(program.demand, **fields), source_demand=source_demand)
