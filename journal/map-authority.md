@@ -54,6 +54,14 @@ A confirmed map that says "this shard is being added" now overrides all three: s
 
 For the same reason the catalog ends a change when the only missing voters are on a host that was declared lost. The command keeps waiting for them.
 
+## Checks
+
+Seeds from 300,000,000 restore a deployment, return hosts with abandoned maps and disks, and abort changes. With the old rules patched back in, 6 of the first 11 failed.
+With the fix, 46 of 47 passed, on four shared cores. In seed 300,000,004 a pair was final 0.18 s late: its worker lost 30% of its packets, and a coordinator's host then restarted.
+No worker waited for a confirmation there, and I did not find the cause.
+
+The testers' 13 scripts pass. That of the aborted resize must stop a gateway before it first answers, and missed that twice on the loaded machine. A copy that stops it sooner passes.
+
 ## What remains
 
 A host that missed the restore, still runs 0.7.0 and has a catalog replica can send its map to other nodes while protocol version 9 is active, because its probes look like those of a 0.7.0 leader.
