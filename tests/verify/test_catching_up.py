@@ -8,6 +8,7 @@ from qlease.storage.detached_log import DetachedLog
 from qlease.storage.disk_storage import DiskStorage
 from qlease.storage.encoding import Entry, EntryRun
 from qlease.storage.file_system import DiskFileSystem
+from qlease.storage.end_marker import EndMarker
 from qlease.storage.job_queue import JobQueue
 from qlease.storage.log_reader import SNAPSHOT_FILE, list_segments
 from qlease.storage.memory_storage import MemoryDisk
@@ -22,7 +23,7 @@ LAYOUT = build_layout(build_line_testbed(2))
 def test_detached_entries_count_as_stored(tmp_path):
     DiskStorage(directory := tmp_path / "ledger-0-c0", lambda _: None).close()
     with contextlib.closing(DiskFileSystem(directory)) as files:
-        detached = DetachedLog(files, JobQueue(lambda job, _: job()), [], lambda: None)
+        detached = DetachedLog(files, JobQueue(lambda job, _: job()), [], lambda: None, EndMarker(files, 0))
         detached.append(EntryRun((1, 10), [Entry(1, 0, [])] * 2, 10), 1, 1000, lambda: None)
     export = read_replica(directory, LAYOUT, False, False, tmp_path).export
     assert [index for index in range(1, 20) if export.has_entry(index)] == [11, 12]

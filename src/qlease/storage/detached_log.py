@@ -14,6 +14,7 @@ import msgspec
 
 from qlease.protocol.copies import EntryId
 from qlease.storage.encoding import FILE_HEADER, CorruptionError, EntryRun, encode_frame, iterate_frames, scan_frames
+from qlease.storage.end_marker import EndMarker
 from qlease.storage.file_system import FileSystem, read_content
 from qlease.storage.job_queue import JobQueue
 
@@ -87,10 +88,16 @@ class DetachedLog:
     """
 
     def __init__(
-        self, files: FileSystem, jobs: JobQueue, segments: list[DetachedSegment], on_durable_change: Callable[[], None]
+        self,
+        files: FileSystem,
+        jobs: JobQueue,
+        segments: list[DetachedSegment],
+        on_durable_change: Callable[[], None],
+        end_marker: EndMarker,
     ) -> None:
         self._files = files
         self._jobs = jobs
+        self._end_marker = end_marker
         self._on_durable_change = on_durable_change
         self._segments = segments
         sizes = {segment.name: segment.size for segment in self._segments}
@@ -119,7 +126,8 @@ class DetachedLog:
             self._on_durable_change()
             on_durable()
 
-        self._jobs.submit(partial(self._files.write_file, last.name, last.size, content), mark_durable)
+        job = partial(self._end_marker.write_detached_frame, last.name, last.size, content, run.end)
+        self._jobs.submit(job, mark_durable)
         last.size, last.end, self.end = last.size + len(content), run.end, max(self.end, run.end)
 
     def list_extensions(self, log_end: EntryId) -> list[DetachedSegment]:
@@ -142,5 +150,5 @@ class DetachedLog:
         self.durable_bytes = 0
         self._on_durable_change()
         while self._segments:
-            self._jobs.submit(partial(self._files.remove_file, self._segments.pop().name))
+            self._jobs.submit(partial(self._end_marker.remove_detached_segment, self._segments.pop().name))
         return True

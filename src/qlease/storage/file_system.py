@@ -102,10 +102,9 @@ class DiskFileSystem:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
-        # The last written file stays open with O_DSYNC. An append is then one system call, which matters because
-        # the thread waits for the interpreter lock after each call.
-        self._open_name: str | None = None
-        self._descriptor = -1
+        # Written files stay open with O_DSYNC until the directory changes. A write is then one system call, which
+        # matters because the thread waits for the interpreter lock after each call.
+        self._descriptors: dict[str, int] = {}
 
     def list_files(self) -> list[str]:
         return sorted(os.listdir(self._directory))
@@ -114,17 +113,17 @@ class DiskFileSystem:
         return (self._directory / name).read_bytes()
 
     def write_file(self, name: str, offset: int, content: bytes | memoryview) -> None:
-        if offset == 0 or name != self._open_name:
+        if offset == 0:
             self.close()
+        if name not in self._descriptors:
             path = self._directory / name
             if offset and (not path.exists() or path.stat().st_size < offset):
                 raise CorruptionError(f"{path} has lost some of its {offset} bytes; a restart repairs it")
             flags = os.O_WRONLY | os.O_DSYNC | (os.O_CREAT | os.O_TRUNC if offset == 0 else 0)
-            self._descriptor = os.open(path, flags, 0o600)
-            self._open_name = name
+            self._descriptors[name] = os.open(path, flags, 0o600)
         view, written = memoryview(content), 0
         while written < len(view):
-            written += os.pwrite(self._descriptor, view[written:], offset + written)
+            written += os.pwrite(self._descriptors[name], view[written:], offset + written)
         if offset == 0 and not name.endswith(".tmp"):
             sync_path(self._directory)
 
@@ -151,6 +150,5 @@ class DiskFileSystem:
         return zlib.crc32(_BOOT_ID_FILE.read_bytes() + b"%d" % self._directory.stat().st_dev)
 
     def close(self) -> None:
-        if self._open_name is not None:
-            self._open_name = None
-            os.close(self._descriptor)
+        while self._descriptors:
+            os.close(self._descriptors.popitem()[1])

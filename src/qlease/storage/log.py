@@ -9,6 +9,7 @@ from qlease.protocol.copies import EntryId
 from qlease.protocol.quorum import Configuration
 from qlease.storage.detached_log import DetachedLog, DetachedSegment
 from qlease.storage.encoding import FILE_HEADER, Entry, LogFrame, Position, Vote, encode_frame
+from qlease.storage.end_marker import EndMarker
 from qlease.storage.file_system import FileSystem, replace_file
 from qlease.storage.job_queue import JobQueue
 from qlease.storage.log_reader import VOTE_FILE, Segment, StoredLog, format_segment_name, get_segment_number
@@ -28,6 +29,7 @@ class Log:
         detached: list[DetachedSegment],
         vote: Vote,
         segment_bytes: int,
+        history_id: int,
     ) -> None:
         self.base = stored.base
         self.commit_index = stored.commit_index
@@ -47,9 +49,11 @@ class Log:
         self._is_writing = False
         last_term = self.get_term(self.last_index)
         self.vote = self.durable_vote = vote if vote.term >= last_term else Vote(last_term)
+        self.end_marker = EndMarker(files, history_id)
         # Runs as soon as `durable_vote`, `durable_index` or the durable part of `detached` has changed.
         self.on_durable_change: Callable[[Log], None] = lambda _: None
-        self.detached = DetachedLog(files, jobs, detached, self._report_detached_change)
+        self.detached = DetachedLog(files, jobs, detached, self._report_detached_change, self.end_marker)
+        self.end_marker.mark_recovered_entries(self.end, self.detached.end)
 
     @property
     def is_vote_durable(self) -> bool:
@@ -146,7 +150,8 @@ class Log:
             content = FILE_HEADER + content
         segment = self._segments[-1]
         self._is_writing, self._submitted_index = True, last_index
-        self.jobs.submit(partial(self._files.write_file, segment.name, segment.size, content), self._finish_write)
+        arguments = segment.name, segment.size, content, self.get_entry_id(last_index)
+        self.jobs.submit(partial(self.end_marker.write_log_frame, *arguments), self._finish_write)
         segment.size += len(content)
         segment.max_index = max(segment.max_index, last_index)
 
@@ -177,7 +182,7 @@ class Log:
     def _reset(self, base: Position) -> None:
         # Newest first, so that a crash leaves a prefix, which recovery then compares with the snapshot.
         while self._segments:
-            self.jobs.submit(partial(self._files.remove_file, self._segments.pop().name))
+            self.jobs.submit(partial(self.end_marker.remove_log_segment, self._segments.pop().name))
         self.base, self._entries, self._offsets, self._configurations = base, [], [0], []
         self.last_index = self.durable_index = self._submitted_index = base.index
         self.on_durable_change(self)

@@ -90,11 +90,8 @@ class Storage:
         elif superblock.value.start_action == StartAction.RESET:
             reset_replica(files, superblock, database)
         survey = survey_replica(files, superblock.value, database.reader)
-        voter_end = voter_record.get_stored_end(superblock.value) if voter_record else NO_ENTRY
-        if voter_end > survey.stored_end:
-            # The superblock must show the loss before the record is cleared.
-            survey.lost_end = max(survey.lost_end, voter_end)
-            superblock.update(lost_end=survey.lost_end)
+        if voter_record is not None:
+            survey.record_stored_entry(voter_record.get_stored_end(superblock.value))
         repair_files(files, superblock, survey)
         remove_markers(files)
         self.limits = limits
@@ -106,14 +103,15 @@ class Storage:
         vote = read_vote(files)
         # A term with entries must not be used again, even if the vote is lost and the entries are quarantined.
         vote = vote if vote.term >= survey.lost_end[0] else Vote(survey.lost_end[0])
-        self.log = Log(files, log_jobs, survey.log, survey.detached, vote, limits.segment_bytes)
+        history_id = superblock.value.history_id
+        self.log = Log(files, log_jobs, survey.log, survey.detached, vote, limits.segment_bytes, history_id)
         self.log.member_id = superblock.value.member_id
         self.fragments = survey.fragments
         self.has_unread_log = bool(survey.unreadable_names)
         self.is_current = (
             voter_record is not None
             and superblock.value.status == Status.MEMBER
-            and voter_record.is_contained_in(superblock.value.history_id, self.log)
+            and voter_record.is_contained_in(history_id, self.log)
         )
         self._superblock_file = superblock
         self._bulk_files = bulk_channel.files
@@ -162,7 +160,7 @@ class Storage:
         previous = self.superblock
         self._superblock_file.update(**fields)
         if self.superblock is not previous:
-            self.log.member_id = self.superblock.member_id
+            self.log.member_id, self.log.end_marker.history_id = self.superblock.member_id, self.superblock.history_id
             self.log.jobs.submit(partial(self._superblock_file.flush, self._log_files))
 
     def abandon_losses(self, on_done: Callable[[], None]) -> None:

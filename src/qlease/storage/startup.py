@@ -14,6 +14,7 @@ from qlease.storage.detached_log import (
     scan_detached_file,
 )
 from qlease.storage.encoding import FILE_HEADER, EntryRun, LogFrame, Position, Snapshot, encode_frame
+from qlease.storage.end_marker import read_marked_end
 from qlease.storage.file_system import FileSystem, UnreadableFileError, replace_file
 from qlease.storage.log_reader import (
     SEGMENT_PREFIX,
@@ -71,6 +72,11 @@ class FileSurvey:
     def stored_end(self) -> EntryId:
         return max([self.log.end, *(segment.end for segment in self.detached)])
 
+    def record_stored_entry(self, entry: EntryId) -> None:
+        """Note that the replica has once stored `entry`. If the files end before it, it is lost."""
+        if entry > self.stored_end:
+            self.lost_end = max(self.lost_end, entry)
+
     def summarize(self, superblock: Superblock) -> DiskSurvey:
         lost_end = UNKNOWN_END if self.unreadable_names else self.lost_end
         copy = DiskCopy(self.stored_end, self.committed, lost_end, superblock.status != Status.MEMBER)
@@ -84,6 +90,7 @@ class FileSurvey:
 def survey_files(files: FileSystem, superblock: Superblock, covered_index: int, max_version: int) -> FileSurvey:
     """Read every file. A snapshot is usable only if the records are complete up to it, at `covered_index`."""
     survey = FileSurvey(committed=merge_commits(superblock.committed, (0, max(covered_index, max_version))))
+    marked_end = read_marked_end(files, superblock)
     _select_snapshot(files, covered_index, survey)
     log = survey.log = read_log(files, survey.snapshot.position if survey.snapshot else Position())
     quarantined = SegmentScanner(files, list_quarantined_files(files, SEGMENT_PREFIX))
@@ -97,6 +104,7 @@ def survey_files(files: FileSystem, superblock: Superblock, covered_index: int, 
     terms += [run.previous[0] for run in runs if run.previous[1] <= commit_index]
     survey.committed = merge_commits(survey.committed, (max(terms, default=0), commit_index))
     survey.lost_end = max([superblock.lost_end, *(run.end for run in survey.fragments)])
+    survey.record_stored_entry(marked_end)
     return survey
 
 
@@ -107,7 +115,9 @@ def repair_files(files: FileSystem, superblock: SuperblockFile, survey: FileSurv
     is_log_damaged = bool(log.corrupt_names or log.unreadable_names or log.fragments)
     is_log_damaged |= bool(log.torn_names) and survey.has_lost_commits
     if survey.has_lost_commits or survey.fragments:
-        superblock.update(committed=survey.committed, lost_end=survey.lost_end)
+        superblock.update(committed=survey.committed)
+    # The superblock must show a loss before the end marker is lowered or the voter record is cleared.
+    superblock.update(lost_end=survey.lost_end)
     superblock.flush(files)
     if survey.snapshot_name != SNAPSHOT_FILE:
         if SNAPSHOT_FILE in names:

@@ -77,6 +77,10 @@ class Superblock(msgspec.Struct, frozen=True, omit_defaults=True):
     # The member IDs of the replicas, of any group, that were restored together with this one.
     restored_member_ids: tuple[int, ...] = ()
 
+    def is_member_of(self, history_id: int) -> bool:
+        """A restored copy and a salvaged disk keep the ID of a history that they have left."""
+        return self.status == Status.MEMBER and self.history_id == history_id
+
 
 def draw_id() -> int:
     """Return a new history ID or member ID."""

@@ -14,7 +14,7 @@ import msgspec
 from qlease.protocol.copies import NO_ENTRY, EntryId
 from qlease.storage.encoding import FILE_HEADER, NewerFormatError, Vote, encode_frame, iterate_frames
 from qlease.storage.log import Log
-from qlease.storage.superblock import LEGACY_HISTORY, Status, Superblock
+from qlease.storage.superblock import LEGACY_HISTORY, Superblock
 
 RECORD_BYTES: Final = 512
 
@@ -47,8 +47,7 @@ class VoterRecord:
     def get_stored_end(self, superblock: Superblock) -> EntryId:
         """Return the most recent entry that the replica has stored in the history of `superblock`, or `NO_ENTRY`."""
         state = self._load_state()
-        # A restored copy and a salvaged disk keep the ID of a history that they have left.
-        if state is None or state.history_id != superblock.history_id or superblock.status != Status.MEMBER:
+        if state is None or not superblock.is_member_of(state.history_id):
             return NO_ENTRY
         return max((state.last_term, state.last_index), state.detached_end)
 
