@@ -4,7 +4,7 @@ import contextlib
 import io
 import itertools
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import Final
 
 from qlease.protocol.copies import NO_ENTRY, UNKNOWN_END
@@ -20,10 +20,11 @@ from qlease.storage.quarantine import (
     quarantine_files,
 )
 from qlease.storage.records.database import RECORDS_FILE, WAL_SUFFIX, RecordDatabase
+from qlease.storage.records.lost_tombstones import build_lost_hashes_row, encode_lost_hashes
 from qlease.storage.records.page_scan import scan_rows
 from qlease.storage.records.rows import Row
 from qlease.storage.records.table import RecordTable
-from qlease.storage.records.table_format import is_corruption
+from qlease.storage.records.table_format import is_corruption, read_state
 from qlease.storage.records.tombstones import replace_pages, select_latest_rows
 from qlease.storage.startup import FileSurvey, survey_files, write_segment
 from qlease.storage.superblock import Status, Superblock, SuperblockFile
@@ -63,6 +64,7 @@ def salvage_replica(
     if needs_rebuild or survey is not exact:
         _logger.warning("some records or entries are lost, so the salvaged state differs from the committed one")
         superblock.store(files, is_exact=False)
+        _keep_lost_hashes(files, database)
     if needs_rebuild and is_merged:
         assert rebuild_state is not None, "a state machine that writes records needs a `StateRebuilder`"
         snapshot = _rebuild_snapshot(files, database, survey, rebuild_state)
@@ -126,26 +128,44 @@ def _import_quarantined_rows(files: FileSystem, database: RecordDatabase) -> int
         if name in names and (covered_index := _import_intact_database(database, name)) is not None:
             complete_index = max(complete_index, covered_index)
             continue
-        with contextlib.ExitStack() as cleanup:
-            main_file, wal_file = (
-                cleanup.enter_context(database.open_quarantined(item)) if item in names else io.BytesIO()
-                for item in (name, name + WAL_SUFFIX)
-            )
-            _write_rows(database.writer, scan_rows(main_file, wal_file))
+        _write_rows(database.writer, _scan_database(database, name, names))
     return complete_index
+
+
+def _scan_database(database: RecordDatabase, name: str, existing_names: Collection[str]) -> Iterator[Row]:
+    with contextlib.ExitStack() as cleanup:
+        main_file, wal_file = (
+            cleanup.enter_context(database.open_quarantined(item)) if item in existing_names else io.BytesIO()
+            for item in (name, name + WAL_SUFFIX)
+        )
+        yield from scan_rows(main_file, wal_file)
+
+
+def _keep_lost_hashes(files: FileSystem, database: RecordDatabase) -> None:
+    """Store the hashes of the tombstones in each corrupt segment, if the salt of its database is readable."""
+    names = list_quarantined_files(files, RECORDS_FILE)
+    for name in (name for name in names if names[name] == RECORDS_FILE):
+        with _suppress_corruption(), contextlib.closing(database.connect_quarantined(name)) as connection:
+            if value := encode_lost_hashes(_scan_database(database, name, names), read_state(connection).salt):
+                database.writer.write_rows([build_lost_hashes_row(value, database.writer.get_max_version())])
 
 
 def _import_intact_database(database: RecordDatabase, name: str) -> int | None:
     """Return its covered index, or None if any part of it is damaged."""
+    with _suppress_corruption(), contextlib.closing(database.connect_quarantined(name)) as connection:
+        (source := RecordTable(connection)).check_database()
+        _write_rows(database.writer, source.iterate_rows())
+        return source.get_covered_index()
+    return None
+
+
+@contextlib.contextmanager
+def _suppress_corruption() -> Iterator[None]:
     try:
-        with contextlib.closing(database.connect_quarantined(name)) as connection:
-            (source := RecordTable(connection)).check_database()
-            _write_rows(database.writer, source.iterate_rows())
-            return source.get_covered_index()
+        yield
     except Exception as error:
         if not is_corruption(error):
             raise
-        return None
 
 
 def _write_rows(table: RecordTable, rows: Iterator[Row]) -> None:

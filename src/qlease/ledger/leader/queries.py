@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Container, Iterator
+from functools import cached_property
 
 import msgspec
 from msgspec.structs import replace
@@ -34,6 +35,7 @@ from qlease.protocol.program_codec import SOURCE_SECTION
 from qlease.protocol.sampling_filter import classify_sampling
 from qlease.protocol.source_codec import decode_source_section
 from qlease.protocol.storage_usage import StorageUsage, estimate_stored_bytes
+from qlease.storage.records.lost_tombstones import LostTombstones
 
 
 class LedgerQueries:
@@ -51,8 +53,16 @@ class LedgerQueries:
     def locate_stored_program(self, program_id: str) -> ClosedProgram | bytes | None:
         store = self._program_store
         return (
-            store.find_program(program_id) or store.find_tombstone(program_id) or self._archive.find_program(program_id)
+            store.find_program(program_id)
+            or store.find_tombstone(program_id)
+            or self._archive.find_program(program_id)
+            or (LOST_TOMBSTONE if self._lost_tombstones.may_include(f"deleted/{program_id}") else None)
         )
+
+    @cached_property
+    def _lost_tombstones(self) -> LostTombstones:
+        """Only a leader queries, so the records are complete by the first use."""
+        return LostTombstones(self._state.records)
 
     def check_ownership(self, program_id: str) -> None:
         """Raise `ProgramMovedError` if a later shard owns `program_id`. Only this method may tell a gateway so.

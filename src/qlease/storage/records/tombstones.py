@@ -46,7 +46,7 @@ class PackedTombstones:
 
     def find_row(self, key: str) -> Row | None:
         """Return the last tombstone of `key`."""
-        for position in reversed(self._list_positions(self._hash_key(key))):
+        for position in reversed(self._list_positions(hash_key(key, self._salt))):
             if position not in self._segments_by_position:
                 self._segments_by_position[position] = _decode_page(self._segments.read_floor(position))
             if (fields := self._segments_by_position[position].get(key)) is not None:
@@ -95,7 +95,7 @@ class PackedTombstones:
         return changes
 
     def _build_entries(self, keys: Iterable[str], position: int) -> Iterator[bytes]:
-        return (self._hash_key(key) + position.to_bytes(_POSITION_BYTES) for key in keys)
+        return (hash_key(key, self._salt) + position.to_bytes(_POSITION_BYTES) for key in keys)
 
     def _plan_entries(
         self, entries: set[bytes], combine: Callable[[set[bytes], set[bytes]], set[bytes]], changes: PageChanges
@@ -121,9 +121,14 @@ class PackedTombstones:
             self._positions_by_hash[key_hash] = [int.from_bytes(entry[_HASH_BYTES:]) for entry in matches]
         return self._positions_by_hash[key_hash]
 
-    def _hash_key(self, key: str) -> bytes:
-        """Without its last character, ten consecutive numbers share a name and so, mostly, an entry."""
-        return hash_name(split_key(key)[1][:-1], self._salt).to_bytes(8)[-_HASH_BYTES:]
+
+def hash_key(key: str, salt: bytes) -> bytes:
+    """Without its last character, ten consecutive numbers share a name and so, mostly, an entry."""
+    return hash_name(split_key(key)[1][:-1], salt).to_bytes(8)[-_HASH_BYTES:]
+
+
+def list_bucket_hashes(page: Row) -> list[bytes]:
+    return [entry[:_HASH_BYTES] for entry in _list_entries(page)]
 
 
 def unpack_segment(page: Row) -> list[Row]:
