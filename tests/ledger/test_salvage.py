@@ -15,12 +15,14 @@ from qlease.protocol import ledger_api as api
 from qlease.protocol.program_codec import encode_program
 from qlease.storage.encoding import Position, Snapshot, StorageError, encode_snapshot
 from qlease.storage.log_reader import SNAPSHOT_FILE, list_segments
-from qlease.storage.memory_storage import MemoryDisk
+from qlease.storage.memory_storage import MemoryDisk, MemoryStorage
 from qlease.storage.quarantine import quarantine_files
 from qlease.storage.records.table import RecordTable
 from qlease.storage.salvage import iterate_kept_commands
+from qlease.storage.superblock import StartAction
 from qlease.verify.audit.replica_reader import export_simulated_replica
 from tests.archive import harness as archive_harness
+from tests.raft.disks import change_superblock
 from tests.verify.harness import create_cluster, submit_mirror_program
 
 
@@ -174,6 +176,60 @@ def test_program_that_had_just_finished_fails_with_a_reason(cluster, source):
     for status in (cluster.get_status(job), resubmit_program(cluster, job, b"digest")):
         assert (status.state, status.user) == ("failed", job.user) and "lost in a forced recovery" in status.error
     assert [status.state for status in list_statuses(cluster)] == ["failed", "completed"]
+
+
+def finish_beside_dead_workers(cluster):
+    """Return a program that has finished 20 s ago, and stays in memory because its workers did not close its run."""
+    job = submit_mirror_program(cluster)
+    assert cluster.simulator.wait_until(lambda: job.status, 5 * SECOND)
+    program = get_state(cluster).programs[job.id]
+    assert cluster.simulator.wait_until(lambda: program.record.operations_finished_us, 5 * SECOND)
+    for name in cluster.layout.list_workers():
+        cluster.crash_node(name)
+    cluster.simulator.run_for(20 * SECOND)
+    assert cluster.get_status(job).state == "completed" and job.id in get_state(cluster).programs
+    for name in cluster.layout.list_workers():
+        cluster.start_node(name)
+    return job
+
+
+def test_finished_program_that_waits_for_late_heralds_is_served(cluster):
+    job = finish_beside_dead_workers(cluster)
+    expected = read_program(cluster, job)
+    salvage_shard(cluster, read_rows(cluster))
+    assert read_program(cluster, job) == expected
+    assert [status.id for status in list_statuses(cluster)] == [job.id]
+    call_shard(cluster, api.DeleteProgram(job.id, None))
+    assert list_keys(cluster) == {f"deleted/{job.id}"}
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_row_of_a_finished_program_ends_with_its_time_in_memory(cluster, is_deleted):
+    job = finish_beside_dead_workers(cluster)
+    assert f"finished/{job.id}" in list_keys(cluster)
+    if is_deleted:
+        call_shard(cluster, api.DeleteProgram(job.id, None))
+    assert cluster.simulator.wait_until(lambda: job.id not in get_state(cluster).programs, 130 * SECOND)
+    assert f"finished/{job.id}" not in list_keys(cluster)
+
+
+def test_key_of_a_deleted_program_stays_used_if_its_segment_is_corrupt_on_every_replica(cluster):
+    deleted, kept = close_programs(cluster, 2)
+    call_shard(cluster, api.DeleteProgram(deleted.id, None))
+    list_keys(cluster)
+    disk = cluster.disks[cluster.find_leader(cluster.groups[1])].clone()
+    with disk.database:
+        disk.database.execute("UPDATE records SET owner = x'00' WHERE key GLOB '#s*'")
+    disk.database.execute("VACUUM")
+    disk.files = {}
+    change_superblock(disk, has_corrupt_records=True, start_action=StartAction.SALVAGE)
+    rows = list(MemoryStorage([].append, disk).records.reader.iterate_rows())
+    assert not any(deleted.id in row.key for row in rows)
+    salvage_shard(cluster, rows)
+    with pytest.raises(ConflictError, match="lost in a forced recovery; use a new key"):
+        resubmit_program(cluster, deleted, b"digest")
+    (job,) = close_programs(cluster, 1)
+    assert [status.id for status in list_statuses(cluster)] == [job.id, kept.id]
 
 
 @pytest.mark.parametrize("damage_rows", [corrupt_rows, remove_rows])

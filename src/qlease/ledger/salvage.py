@@ -1,15 +1,15 @@
 """Rebuilds a shard's state from its record table, for a forced recovery in which no replica has an intact snapshot.
 
-The table holds every closed program. The programs that were still in memory are lost; `state.losses` describes how
-the shard and the catalog then fail them. The shard adopts its layout like a new one, and gets the later testbed
-versions from the catalog. See journal/shard-salvage.md.
+The table holds every closed program, and each finished one that waits for late heralds. The other programs in memory
+are lost; `state.losses` describes how the shard and the catalog then fail them. The shard adopts its layout like a new
+one, and gets the later testbed versions from the catalog. See journal/shard-salvage.md.
 """
 
 import contextlib
 import sqlite3
 from collections import Counter
 from collections.abc import Iterable
-from itertools import groupby
+from itertools import chain, groupby
 from operator import itemgetter
 
 import msgspec
@@ -23,7 +23,7 @@ from qlease.ledger.state.records import RowWrite, ShardRecord
 from qlease.ledger.state.snapshot_codec import join_snapshot, split_snapshot
 from qlease.ledger.stored.blob_store import Garbage
 from qlease.ledger.stored.pages import PairPage
-from qlease.ledger.stored.programs import DELETED_TOMBSTONE, LOST_TOMBSTONE, ClosedProgram
+from qlease.ledger.stored.programs import DELETED_TOMBSTONE, LOST_TOMBSTONE, ClosedProgram, FinishedProgram
 from qlease.ledger.tables import unpack_columns
 from qlease.model.program import ProgramStatus
 from qlease.protocol.layout import Layout
@@ -32,7 +32,8 @@ from qlease.protocol.ledger_api import LostProgram
 from qlease.protocol.node import Kind
 from qlease.protocol.reports import Outcome
 from qlease.storage.encoding import StorageError
-from qlease.storage.records.rows import Row
+from qlease.storage.records.digest_tree import MAX_POSITION
+from qlease.storage.records.rows import Row, build_row
 from qlease.storage.records.table import RecordTable
 
 LOST_COUNTS_ERROR = "the program had finished, but its counts were lost in a forced recovery; submit it again"
@@ -64,7 +65,7 @@ def rebuild_snapshot_state(layout: Layout, shard: int, records: RecordTable, com
     with contextlib.closing(sqlite3.connect("")) as index:
         index.executescript(_SCHEMA)
         builder = _StateBuilder(layout, shard, records, index)
-        for row in records.iterate_rows():
+        for row in chain(builder.close_finished_programs(), records.iterate_rows()):
             builder.add_row(row)
         for command in commands:
             builder.add_command(command)
@@ -90,6 +91,26 @@ class _StateBuilder:
         self._lost_users: dict[str, str] = {}
         self._archive = ArchiveSalvage(records)
         self._user_bytes: Counter[str] = Counter()
+        # By key, the rows that replace the `finished/` ones. By prefix, the first page that those do not include.
+        self._closed_rows: dict[str, Row] = {}
+        self._page_limits: dict[str, int] = {}
+
+    def close_finished_programs(self) -> list[Row]:
+        """Return the new rows of the programs that have only a `finished/` row. Call this before `add_row`."""
+        for row in self._records.list_category("finished/", None, None, MAX_POSITION, True):
+            program_id = row.key.removeprefix("finished/")
+            self._write_row(row.key, None)
+            if not row.is_intact() or self._get_row(f"program/{program_id}") or self._is_known(program_id):
+                continue
+            finished = msgspec.msgpack.decode(row.decompress_value() or b"", type=FinishedProgram)
+            self._page_limits[f"pairs/{program_id}"] = finished.program.pair_starts[-1]
+            for write in (
+                RowWrite(f"program/{program_id}", msgspec.msgpack.encode(finished.program), row.owner, row.order),
+                RowWrite(f"counts/{program_id}", msgspec.msgpack.encode(finished.counts)),
+            ):
+                self._writes[write.key] = write
+                self._closed_rows[write.key] = build_row(write.key, write.owner, write.order, row.version, write.value)
+        return [row for key, row in self._closed_rows.items() if key.startswith("program/")]
 
     def add_command(self, data: bytes) -> None:
         with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
@@ -147,7 +168,7 @@ class _StateBuilder:
         if kind == "blob":
             self._reserve_blob_number(int(prefix.removeprefix("blob/")))
         if row.compressed_value is not None:
-            is_intact = row.is_intact()
+            is_intact = row.is_intact() and int(suffix) < self._page_limits.get(prefix, MAX_POSITION)
             if is_intact and kind == "blob" and row.owner:
                 self._add_created_program(*row.owner.split("/", 1))
             expired_count = _count_expired_pairs(row) if kind == "pairs" and is_intact else 0
@@ -156,7 +177,7 @@ class _StateBuilder:
             )
 
     def _add_created_program(self, program_id: str, user: str) -> None:
-        if self._records.get_row(f"program/{program_id}") is None and not self._is_known(program_id):
+        if self._get_row(f"program/{program_id}") is None and not self._is_known(program_id):
             self._lost_users[program_id] = user
 
     def _add_program(self, program_id: str, row: Row) -> None:
@@ -170,7 +191,7 @@ class _StateBuilder:
         if self._has_value(f"deleted/{program_id}"):
             self._write_row(row.key, None)
             return
-        counts_row = self._records.get_row(f"counts/{program_id}")
+        counts_row = self._get_row(f"counts/{program_id}")
         has_counts = counts_row is not None and counts_row.compressed_value is not None and counts_row.is_intact()
         if row.is_intact():
             program = msgspec.msgpack.decode(row.decompress_value() or b"", type=ClosedProgram)
@@ -214,8 +235,11 @@ class _StateBuilder:
     def _write_row(self, key: str, value: bytes | None) -> None:
         self._writes[key] = RowWrite(key, value)
 
+    def _get_row(self, key: str) -> Row | None:
+        return self._closed_rows.get(key) or self._records.get_row(key)
+
     def _has_value(self, key: str) -> bool:
-        row = self._records.get_row(key)
+        row = self._get_row(key)
         return row is not None and row.compressed_value is not None
 
 

@@ -14,6 +14,7 @@ from qlease.model.errors import ProgramMovedError, QleaseError, UnavailableError
 from qlease.model.time_units import SECOND
 from qlease.protocol import ledger_api
 from qlease.protocol.program_codec import SOURCE_SECTION
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 
 # A finished program stays in memory for late heralds, and much longer if a worker may still hold some.
 LINGER_NS = 2 * SECOND
@@ -152,7 +153,10 @@ class ProgramRegistry:
         self._program_store.count_bytes(command.program_id, sum(upload.stored_bytes for upload in uploads.values()))
 
     def store_if_closed(self, program: Program, now_us: int) -> None:
-        """Close `program` if it is finished, no herald of it can still arrive, and its final states are dated."""
+        """Close `program` if it is finished, no herald of it can still arrive, and its final states are dated.
+
+        Until then it has a `finished/` row, so that it survives the loss of every snapshot.
+        """
         record = program.record
         if record.finished_us is None or now_us - record.finished_us <= self._linger_us:
             return
@@ -160,6 +164,12 @@ class ProgramRegistry:
         is_closed = not has_open_worker or now_us > self._compute_herald_deadline_us(record.finished_us)
         if is_closed and not program.has_unconfirmed_states:
             self._store_closed_program(program)
+        elif (
+            not (record.has_finished_row or record.history.results)
+            and self._layouts.get_device_view().layout.protocol_version >= RELEASE_0_8_VERSION
+        ):
+            self._program_store.put_finished_row(_close_pages(program), record.counts, record.submitted_us)
+            record.has_finished_row = True
 
     def evict_program(self, program: Program) -> None:
         """Delete a finished program without closing it."""
@@ -240,18 +250,7 @@ class ProgramRegistry:
         return self._blobs.finish_upload(program_id, batch.blob)
 
     def _store_closed_program(self, program: Program) -> None:
-        record = program.record
-        program.history.store_pairs()
-        history = record.history
-        status = program.build_status(include_counts=False)
-        closed = ClosedProgram(
-            status,
-            record.digest,
-            history.result_starts,
-            history.pair_starts,
-            list(record.runs.values()),
-            blobs=record.blobs,
-        )
+        record, closed = program.record, _close_pages(program)
         self._program_store.put_program(closed, record.counts, record.submitted_us)
         if closed.stored_bytes:
             user_bytes, counters = self._record.user_bytes, self._record.counters
@@ -264,6 +263,8 @@ class ProgramRegistry:
         record.counters = add_events(record.counters, [program])
         del self.programs[program_id], record.programs[program_id]
         record.program_bytes.pop(program_id, None)
+        if program.record.has_finished_row:
+            self._program_store.delete_finished_row(program_id)
         self._blobs.release_program(program_id, program.packed.blob)
         for run in program.record.runs:
             del self._joiner.runs[run]
@@ -273,3 +274,11 @@ class ProgramRegistry:
         record = self._record
         record.closed_count += 1
         record.recently_closed = [*record.recently_closed[1 - REMEMBERED_CLOSED_COUNT :], program_id]
+
+
+def _close_pages(program: Program) -> ClosedProgram:
+    """Store the confirmed pairs, and return the program as its rows then hold it."""
+    program.history.store_pairs()
+    record, history = program.record, program.record.history
+    status, runs = program.build_status(include_counts=False), list(record.runs.values())
+    return ClosedProgram(status, record.digest, history.result_starts, history.pair_starts, runs, blobs=record.blobs)

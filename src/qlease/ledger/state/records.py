@@ -161,6 +161,8 @@ class LiveProgramRecord(msgspec.Struct):
     exhausted_shot_count: int | None = None
     testbed_version: int = 1
     resumed_testbed_version: int | None = None
+    # Whether its `finished/` row exists. It needs `RELEASE_0_8_VERSION`.
+    has_finished_row: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class WorkerRecord(msgspec.Struct, array_like=True):

@@ -57,6 +57,13 @@ class ClosedProgram(msgspec.Struct):
         return counts if self.stored_bytes else {}
 
 
+class FinishedProgram(msgspec.Struct, array_like=True):
+    """A finished program that stays in memory for late heralds, as it would be closed now. Only a salvage reads it."""
+
+    program: ClosedProgram
+    counts: Counts | None
+
+
 class ProgramStore:
     """The `put_*` and `delete` methods are for the state machine, and the others for everything else."""
 
@@ -87,6 +94,16 @@ class ProgramStore:
         self._records.put(f"program/{status.id}", msgspec.msgpack.encode(program), status.user, submitted_us)
         if self.handle_change is not None:
             self.handle_change(status.id, status)
+
+    def put_finished_row(self, program: ClosedProgram, counts: Counts | None, submitted_us: int) -> None:
+        status = program.status
+        if status.id in self.program_bytes:
+            program.stored_bytes = self.program_bytes[status.id] + PROGRAM_ROW_BYTES
+        value = msgspec.msgpack.encode(FinishedProgram(program, counts))
+        self._records.put(f"finished/{status.id}", value, status.user, submitted_us)
+
+    def delete_finished_row(self, program_id: str) -> None:
+        self._records.delete(f"finished/{program_id}")
 
     def put_lost_program(self, program: ClosedProgram, submitted_us: int) -> None:
         self._records.delete(f"deleted/{program.status.id}")
