@@ -296,7 +296,7 @@ class CatalogLeader:
         stride = 2 if has_many_shards(self.layout) else 1
         for shard in self.shards[self._tick_count % stride :: stride]:
             shard.poll_status()
-            shard.reconcile_testbeds(self.state.layouts)
+            shard.reconcile_testbeds(self.state.layouts, lambda command: self._replica.propose(encode_command(command)))
         reconcile_archive_policy(self._replica, self.state, self.shards)
         reconcile_retention(self._replica, self.state, self.shards)
         self._reconcile_credentials()

@@ -384,8 +384,8 @@ class LedgerService(ReplicatedService):
                     self._after_barrier(reply, lambda: reply.send(True))
                 else:
                     reply.send(False)
-            case api.GetShardStatus(revision, wait_ms, omitted_workers):
-                build_status = partial(self._build_status, omitted_workers)
+            case api.GetShardStatus(revision, wait_ms):
+                build_status = partial(self._build_status, request)
                 self._read_when_ready(
                     reply,
                     CATALOG_ACCOUNT,
@@ -606,12 +606,15 @@ class LedgerService(ReplicatedService):
             self._claims.release_claim(program_id)
         return is_needed
 
-    def _build_status(self, omitted_workers: frozenset[int]) -> api.ShardStatus:
+    def _build_status(self, request: api.GetShardStatus) -> api.ShardStatus:
         """The catalog's and the schedulers' polls end with the same entry, and share the scan of the programs."""
         if self._status is None or self._status[0] != self.replica.applied_index:
             self._status = self.replica.applied_index, self._build_common_status()
-        workers = self._leases.list_statuses(omitted_workers) if self._leases else {}
-        return msgspec.structs.replace(self._status[1], workers=workers)
+        workers = self._leases.list_statuses(request.omitted_workers) if self._leases else {}
+        status, history = msgspec.structs.replace(self._status[1], workers=workers), self.state.layouts.history
+        if (version := request.requested_testbed_version) and version <= history.last_version:
+            return msgspec.structs.replace(status, requested_testbed=history.get_testbed(version, self.state.layout))
+        return status
 
     def _build_common_status(self) -> api.ShardStatus:
         state, now_ns = self.state, self.replica.read_log_time()

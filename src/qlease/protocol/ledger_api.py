@@ -10,6 +10,7 @@ from qlease.model.program import Counts, Demand, Placement, ProgramStatus
 from qlease.model.testbed import ProcessorSpec
 from qlease.protocol.archive import ArchivePolicy
 from qlease.protocol.blobs import Blob, PackedBlob
+from qlease.protocol.layout_history import TestbedVersion
 from qlease.protocol.sampling_filter import SamplingClass, SamplingFilter
 
 REFUSAL_LIFETIME_S = 300.0
@@ -355,11 +356,13 @@ class GetShardStatus(LedgerRequest, frozen=True):
     """-> ShardStatus. Waits until `ShardStatus.revision` differs from `revision`.
 
     `ShardStatus.workers` leaves out `omitted_workers`, whose statuses the caller gets from other shards.
+    `ShardStatus.requested_testbed` has `requested_testbed_version`, unless the shard lacks it or is of release 0.7.0.
     """
 
     revision: int = -1
     wait_ms: int = 0
     omitted_workers: frozenset[int] = frozenset()
+    requested_testbed_version: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class GetDemand(LedgerRequest, frozen=True):
@@ -485,4 +488,5 @@ class ShardStatus(msgspec.Struct, frozen=True):
     # If the shard was rebuilt from its records and needs a `RecordLosses`, the time since its first entry.
     recovery_age_ns: int | None = None
     last_testbed_version: int = 1
+    requested_testbed: TestbedVersion | msgspec.UnsetType = msgspec.UNSET
     archive_policy: ArchivePolicy = ArchivePolicy()

@@ -172,10 +172,20 @@ class ShardFollower:
         if program_id in self.programs and program_id not in self._pending_ids:
             self._call_for_program(program_id, FailProgram(program_id, reason), None, lambda *_: None)
 
-    def reconcile_testbeds(self, layouts: LayoutHistory) -> None:
-        """Send the first of the committed versions that the shard lacks."""
-        if self.status is not None and self.status.last_testbed_version < layouts.last_version:
-            self.send_unless_pending(AddTestbed(layouts.later_versions[self.status.last_testbed_version - 1]))
+    def reconcile_testbeds(self, layouts: LayoutHistory, commit_testbed: Callable[[AddTestbed], None]) -> None:
+        """Copy the first version that one side lacks. Only a forced recovery or a restore leaves the catalog behind."""
+
+        def adopt_testbed(result: ShardStatus | QleaseError) -> None:
+            self._pending_types.discard(GetShardStatus)
+            if isinstance(result, ShardStatus) and result.requested_testbed:
+                commit_testbed(AddTestbed(result.requested_testbed))
+
+        shard_version = layouts.last_version if self.status is None else self.status.last_testbed_version
+        if shard_version < layouts.last_version:
+            self.send_unless_pending(AddTestbed(layouts.later_versions[shard_version - 1]))
+        elif shard_version > layouts.last_version and GetShardStatus not in self._pending_types:
+            self._pending_types.add(GetShardStatus)
+            self._call(GetShardStatus(requested_testbed_version=layouts.last_version + 1), ShardStatus, adopt_testbed)
 
     def fetch_demand(self, program_id: str, on_success: Callable[[str, ProgramDemand], None]) -> None:
         """Ask for the demand of a program that has no record, unless it finishes meanwhile."""
