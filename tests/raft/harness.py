@@ -210,11 +210,10 @@ class Group:
             if (process := self.processes.get(name)) and self.random.random() >= self.loss_probability:
                 process.run(lambda process=process, order=order: process.replica.recovery.execute_order(order))
 
-    def force_recovery(self, max_round_count=300):
+    def force_recovery(self, max_round_count=300, **options):
         """Do what `qlease cluster force-recovery` does. Return whether it has finished."""
-        recovery = ForcedRecovery(
-            self.names, self.query_recovery_statuses(), 2 + self.random.getrandbits(62), DEFAULT_ELECTION_TIMEOUT_NS
-        )
+        statuses, history_id = self.query_recovery_statuses(), 2 + self.random.getrandbits(62)
+        recovery = ForcedRecovery(self.names, statuses, history_id, DEFAULT_ELECTION_TIMEOUT_NS, **options)
         for _ in range(max_round_count):
             self.send_orders(recovery.advance(self.query_recovery_statuses(), self.now_ns))
             if recovery.is_finished:

@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from qlease.model.errors import ConflictError
 from qlease.protocol.copies import DiskCopy
 from qlease.protocol.quorum import proves_complete
 from qlease.storage.encoding import FILE_HEADER, Entry, LogFrame, encode_frame
@@ -64,6 +65,21 @@ def test_entry_that_is_corrupt_on_every_replica_stops_the_group_and_its_backup(n
         group.crash()
     for disk in group.disks.values():
         assert len(list_named_commands(*disk.files.values()) & set(group.acknowledged)) >= 29
+
+
+def test_forced_recovery_refuses_to_start_empty_until_the_directories_are_emptied():
+    group = stop_after_commits(limits=SMALL_LIMITS)
+    for disk in group.disks.values():
+        disk.files.pop("log-000000000001", None)
+        disk.corrupt_file(Random(0), "snapshot")
+    for _ in range(2):
+        with pytest.raises(ConflictError, match="would start empty"):
+            group.start().force_recovery(may_become_empty=False)
+        assert not group.run_until(group.find_leader, 1000)
+        group.crash()
+    group.disks, group.digests, group.leaders, group.marks_data = {}, {}, {}, True
+    assert group.start().force_recovery(may_become_empty=False)
+    assert not group.wait_for_convergence().machine.commands
 
 
 def test_log_that_is_cut_short_on_every_replica_stops_the_group():

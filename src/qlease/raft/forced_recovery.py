@@ -25,11 +25,18 @@ class ForcedRecovery:
 
     Call `advance` with fresh statuses, and send its orders, until `is_finished`. Orders may be lost or repeated, and
     a new instance takes over from an interrupted one. Both raise `ConflictError` if the group cannot be recovered.
+    Unless it `may_become_empty`, that includes a group whose disks have had entries of which none can be replayed.
     """
 
     def __init__(
-        self, members: Sequence[str], statuses: Mapping[str, RecoveryStatus], history_id: int, election_timeout_ns: int
+        self,
+        members: Sequence[str],
+        statuses: Mapping[str, RecoveryStatus],
+        history_id: int,
+        election_timeout_ns: int,
+        may_become_empty: bool = True,
     ) -> None:
+        self._may_become_empty = may_become_empty
         self._settling_ns = _SETTLING_FACTOR * election_timeout_ns
         # The most recent exact log, and since when no peer has extended it.
         self._exact_end: EntryId | None = None
@@ -109,6 +116,12 @@ class ForcedRecovery:
             survivor = max(exact_ends, key=exact_ends.__getitem__)
             self._diverged_names = set(statuses) - set(exact_ends)
         self._check_unwritable_disks(statuses[survivor].log_end)
+        if statuses[survivor].log_end == NO_ENTRY and len(unsalvaged) < len(statuses) and not self._may_become_empty:
+            raise ConflictError(
+                "no running replica has an intact snapshot or first log entry, so it would start empty. Start any "
+                "missing replica, or restore a backup. To start it without its data, stop its replicas, move their "
+                "directories elsewhere, start them and repeat this command"
+            )
         self._survivor = survivor
         self._beginning = replace(self._beginning, first_log_end=statuses[survivor].log_end)
         return {}

@@ -51,7 +51,9 @@ def force_recovery(cluster: ClusterHandle, problems: list[str]) -> list[str]:
             if not _has_leader(statuses):
                 # A replica that a change removes may still have the best log.
                 members = [name for name in group if name in statuses or name in cluster.layout.list_replicas()]
-                recovery = ForcedRecovery(members, statuses, draw_id() if index else catalog_history_id, timeout_ns)
+                is_shard = index > 0
+                history_id = draw_id() if is_shard else catalog_history_id
+                recovery = ForcedRecovery(members, statuses, history_id, timeout_ns, may_become_empty=is_shard)
                 _run_recovery(cluster, recovery, statuses)
                 forced_names += recovery.participants
         except ConflictError as error:
