@@ -1,4 +1,4 @@
-"""The voter records show a log tail that every replica has lost, however the local cluster was stopped."""
+"""The voter records or, after a power failure, the end markers show a log tail that every replica has lost."""
 
 from dataclasses import replace
 

@@ -2,14 +2,16 @@
 
 from dataclasses import replace
 
+import msgspec
 import pytest
 
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.quorum import is_majority
 from qlease.raft.membership import Membership
-from qlease.raft.messages import Append, TransferChunk
+from qlease.raft.messages import Append, TransferChunk, VoteRequest
 from qlease.raft.replica import Replica
 from qlease.storage.memory_storage import MemoryDisk
+from tests.expected_failures import expect_failure
 from tests.raft.changing_group import ChangingGroup
 from tests.raft.disks import back_up_disks, restore_disk
 from tests.raft.harness import SMALL_LIMITS
@@ -158,6 +160,68 @@ def test_old_configuration_elects_nobody_while_hosts_know_the_new_members():
     group.keep_voter_records().start("a", "b", "c")
     assert not group.run_until(group.find_leader, 3000)
     finish_change(group.start("d", "e"))
+
+
+def roll_back_founders():
+    """Grow from three to seven, cut the power, and give the founders their earlier disks and maps."""
+    group = start_group()
+    old_disks = {name: group.disks[name].clone() for name in "abc"}
+    digests = dict(group.digests)
+    group.change_members(7)
+    finish_change(group)
+    group.commit(20)
+    reboot(group).wait_for_convergence()
+    group.crash()
+    group.disks |= old_disks
+    group.versions |= dict.fromkeys("abc", 0)
+    # The founders reuse terms and indices.
+    group.digests, group.leaders = digests, {}
+    return group.keep_voter_records()
+
+
+@expect_failure("their disks and maps equal those of a group that never grew", "not group.run_until")
+def test_founders_that_are_rolled_back_with_their_maps_elect_nobody():
+    group = roll_back_founders().start(*"abc")
+    assert not group.run_until(group.find_leader, 3000)
+
+
+@pytest.mark.parametrize("command_count", [1, 100])
+def test_founders_that_are_rolled_back_with_their_maps_stop_when_a_later_member_campaigns(command_count):
+    group = roll_back_founders()
+    acknowledged = dict(group.acknowledged)
+    group.start(*"abc").commit(command_count)
+    group.wait_for_convergence()
+    group.digests, group.acknowledged = {}, acknowledged
+    group.unchecked_disks = [group.disks[name] for name in "abc"]
+    group.start(*"defg").wait_until(lambda: not group.find_leader(), 1000)
+    for _ in range(2):
+        assert not group.run_until(group.find_leader, 3000)
+        assert "empty directory" in group["a"].replica.recovery.find_wait_reason()
+        group.crash(*"abc")
+        group.start(*"abc")
+    group.crash(*"abc")
+    group.leaders = {}
+    group.publish_target()
+    for name in "abc":
+        group.start(name, disk=MemoryDisk())
+    group.check_final_state()
+
+
+def test_member_that_has_missed_the_growth_votes_for_a_later_member():
+    group = start_group()
+    group.crash("c")
+    group.change_members(7)
+    group.wait_until(group.is_settled)
+    group.commit()
+    group.versions["c"] = 0
+    reboot(group, *"cdefg").run_for(1000)
+    group.publish_target()
+    finish_change(group.start("a", "b"))
+
+
+def test_vote_request_keeps_the_field_positions_of_release_0_7_0():
+    request = VoteRequest(1, 2, True, False, 3, 4, history_id=9, member_commit_ns=5)
+    assert msgspec.to_builtins(request) == [0, 1, 2, True, False, 3, 4, False, 0, None, 9, 5]
 
 
 def test_group_that_has_stored_no_commit_elects_a_leader_with_an_empty_replacement():

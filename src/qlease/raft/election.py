@@ -286,6 +286,7 @@ class Election:
             overrides_priority,
             log.commit_index,
             member.get_founding_end(),
+            member_commit_ns=member.get_member_commit_time(),
         )
         self.grants, self._replied_ns = {}, {}
         self._resend_ns = member.environment.read_clock() + member.resend_interval_ns

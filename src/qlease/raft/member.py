@@ -142,6 +142,23 @@ class Member:
             return self.log.end
         return None if self._has_data() else NO_ENTRY
 
+    def get_member_commit_time(self) -> int | None:
+        """Return the log time of the last committed entry, if a committed configuration entry has this member."""
+        configuration = self.membership.committed_configuration
+        is_member = configuration.index > 0 and self.name in configuration.members
+        return self.log.get_position(self.log.commit_index).time_ns if is_member else None
+
+    def has_diverged_from(self, candidate: str, request: VoteRequest) -> bool:
+        """Return whether this replica has committed an entry that the log of `candidate` cannot have.
+
+        In one log, every commit of a replica that does not know a member precedes the one that added that member.
+        """
+        configuration, log = self.membership.committed_configuration, self.log
+        if request.member_commit_ns is None or candidate in (*configuration.members, *configuration.removed):
+            return False
+        own_commit = log.get_position(log.commit_index)
+        return own_commit.index >= request.commit_index or own_commit.time_ns > request.member_commit_ns
+
     def record_founding_vote(self, request: VoteRequest) -> None:
         """Call this before a vote is stored. A blank replica that elects a history's first leader is its member."""
         if request.founding_end is not None and self.is_blank:

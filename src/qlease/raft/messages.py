@@ -18,7 +18,14 @@ class Message(_Envelope, frozen=True):
     term: int
 
 
-class VoteRequest(Message, frozen=True, tag=0):
+class _CandidateMessage(Message, frozen=True, kw_only=True):
+    """A keyword-only field is encoded behind `history_id`, where release 0.7.0 ignores it."""
+
+    # The log time of the sender's last committed entry, if a committed configuration has the sender as a member.
+    member_commit_ns: int | None = None
+
+
+class VoteRequest(_CandidateMessage, frozen=True, tag=0):
     """A pre-vote asks about `term + 1` and changes no state.
 
     `overrides_priority` asks the preferred leader to grant it at a cold start, because only that grant is missing.

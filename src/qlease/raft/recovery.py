@@ -99,6 +99,8 @@ class Recovery:
                 # A replacement knows only that the group has had a leader, which may have committed nothing.
                 is_refused = self.is_erased and (self.has_had_data or message.history_id == NO_HISTORY)
                 return not is_refused and (is_own_history or member.is_blank)
+            if isinstance(message, VoteRequest) and message.history_id == member.storage.superblock.history_id:
+                self._check_divergence(sender, message)
             if message.history_id in (member.storage.superblock.history_id, NO_HISTORY):
                 self._foreign_peers.pop(sender, None)
                 return True
@@ -200,11 +202,24 @@ class Recovery:
         if member.has_quorum(foreign_peers) or self._foreign_leader in foreign_peers:
             return (
                 f"it has committed other entries than {', '.join(foreign_peers)}. After a forced recovery or a "
-                "restore, start each replica that was not part of it with an empty directory"
+                "restore, start each replica that was not part of it with an empty directory, and likewise each whose "
+                "disk was rolled back"
             )
         if self.is_erased and all(report.is_blank for report in reports.values()):
             return _describe_missing_data(member.name, [peer for peer in member.peers if peer not in reports])
         return None
+
+    def _check_divergence(self, candidate: str, request: VoteRequest) -> None:
+        """Leave the history if old disks have continued it without `candidate`. No peer has the new history ID."""
+        if (member := self._member).has_diverged_from(candidate, request):
+            _logger.error(
+                "%s has committed entries without %s, which joined in entries that this disk has lost. It leaves its "
+                "group, and the requests that it served since its start are void. Start it with an empty directory",
+                member.name,
+                candidate,
+            )
+            self._leave_history()
+            member.storage.update_superblock(history_id=member.generate_id(), parent_history_id=NO_HISTORY)
 
     def _list_reports(self) -> dict[str, RecoveryStatus]:
         oldest_ns = self._member.environment.read_clock() - self._expiry_ns
