@@ -37,7 +37,8 @@ Each row was found by reasoning, and is now a planted mistake of the model or a 
 | The previous members | `b` holds an uncommitted removal of `x`; `a` and `x` commit in a later term; `a` is rolled back |
 | The map's target | Three grow to five while `c` is down; `a` and `b`, a minority of five, are rolled back |
 
-The last row cannot be closed from the disks alone: if all three founders of a group of seven are rolled back together with their maps, nothing shows the other four.
+The last row cannot be closed from the disks alone: if all three founders of a group of seven are rolled back together with their maps, nothing shows the other four
+[until one of those campaigns](bugs/rolled-back-founders.md).
 Waiting until every voter has stored a change would shrink that case, but would let one dead member block the repair of another.
 
 ### Replacing a member within its failure domain

@@ -57,7 +57,7 @@ CPU microseconds on one loaded core, in memory, with 6,000 deleted programs; thr
 | Iterate over a deletion, in the audit | 31 to 37 | 164 to 204 |
 
 A damaged page makes its replica rebuild itself, like a damaged index. If a forced recovery has only that copy, a corrupt segment loses the
-tombstones of about 140 programs, where a corrupt row lost one. A program with many pages leaves a few more bytes for each.
+tombstones of about 140 programs, where a corrupt row lost one; [their keys stay used](bugs/forced-recovery-freed-keys.md). A program with many pages leaves a few more bytes for each.
 
 ## Moving to an archive
 

@@ -13,7 +13,7 @@ A busy log never writes its commit to the superblock. The voter record knew the 
 | The record's last entry becomes `lost_end` | Chosen. The disk then vouches for no shorter log, by the existing rule |
 
 The entry may never have been committed. That stops no group inside the fault model, because the intact majority still vouches. A local cluster removed its records at `down` and `up`, so it now copies
-the end to the superblock of each replica that was killed. After a reboot no record exists, and the loss remains silent.
+the end to the superblock of each replica that was killed. After a reboot no record exists, which [the end marker](../end-marker.md) later made up for.
 
 ## A database that SQLite cannot read
 

@@ -6,6 +6,8 @@ import psutil
 import pytest
 
 from qlease.cluster.launcher import open_cluster, start_cluster
+from qlease.cluster.voter_records import get_record_path
+from qlease.storage.end_marker import END_MARKER_FILE
 from tests.cluster.harness import (
     OPTIONS,
     connect,
@@ -19,8 +21,8 @@ from tests.cluster.harness import (
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize("kills_supervisor", [False, True])
-def test_lost_tail_refuses_the_backup_and_the_start(tmp_path, kills_supervisor):
+@pytest.mark.parametrize("fault", ["replicas killed", "supervisor killed", "power failure"])
+def test_lost_tail_refuses_the_backup_and_the_start(tmp_path, fault):
     data_directory = tmp_path / "data"
     with start_cluster(data_directory, replace(OPTIONS, restart=False)) as cluster:
         program_id = run_circuit(cluster)
@@ -31,13 +33,17 @@ def test_lost_tail_refuses_the_backup_and_the_start(tmp_path, kills_supervisor):
         sizes = {path: path.stat().st_size for item in directories for path in item.glob("log-*")}
         with connect(cluster) as client:
             client.create_user("alice")
-        if kills_supervisor:
+        if fault != "replicas killed":
             processes = list_cluster_processes(cluster)
         else:
             processes = [psutil.Process(cluster.get_processes()[name].pid) for name in names]
         for process in processes:
             process.kill()
         wait_until(lambda: not any(map(is_alive, processes)))
+        # Each kind of evidence must suffice alone.
+        for name, directory in zip(names, directories, strict=True):
+            record_path = get_record_path(cluster.directory, cluster.config, name)
+            (record_path if fault == "power failure" else directory / END_MARKER_FILE).unlink()
         for path, content in superblocks.items():
             path.write_bytes(content)
         for path, size in sizes.items():
