@@ -7,8 +7,8 @@ import pytest
 from qlease.storage.detached_log import DetachedLog
 from qlease.storage.disk_storage import DiskStorage
 from qlease.storage.encoding import Entry, EntryRun
-from qlease.storage.file_system import DiskFileSystem
 from qlease.storage.end_marker import EndMarker
+from qlease.storage.file_system import DiskFileSystem
 from qlease.storage.job_queue import JobQueue
 from qlease.storage.log_reader import SNAPSHOT_FILE, list_segments
 from qlease.storage.memory_storage import MemoryDisk

@@ -120,7 +120,7 @@ class ForcedRecovery:
             raise ConflictError(
                 "no running replica has an intact snapshot or first log entry, so it would start empty. Start any "
                 "missing replica, or restore a backup. To start it without its data, stop its replicas, move their "
-                "directories elsewhere, start them and repeat this command"
+                "directories elsewhere, start them and follow the instructions that they give"
             )
         self._survivor = survivor
         self._beginning = replace(self._beginning, first_log_end=statuses[survivor].log_end)
