@@ -1,13 +1,16 @@
+import dataclasses
 import json
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 import qlease
 from qlease.analysis import explain_operation, explain_pair, explain_program, plot_overview, simulate_program
 from qlease.analysis.virtual import VirtualJob, start_simulation
 from qlease.cli.main import main
 from qlease.client.records.record import build_record
+from qlease.model.errors import InvalidInputError
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS
@@ -208,3 +211,13 @@ def test_predicted_generation_is_the_mean_maximum_of_geometric_hops(probability,
     # Inclusion and exclusion over the minima of the subsets of three hops.
     attempt_count = sum(weight / (1 - (1 - probability) ** size) for size, weight in ((1, 3), (2, -3), (3, 1)))
     assert explanation.expected_generation_s == pytest.approx(attempt_count * period_us / 1e6, rel=1e-5)
+
+
+@pytest.mark.parametrize("fields", [{"links": ((0, 2), (1, 2))}, {"processor_count": 1, "links": ()}], ids=str)
+def test_program_that_resumed_on_added_devices_is_refused_by_name(fields):
+    source = f"{HEADER} qreg q[2]; cx q[0], q[1];"
+    record = simulate_program(source, build_line_testbed(3), partition=[0, 1], pinned=True, seed=1)
+    resumed = dataclasses.replace(record, status=replace(record.status, resumed_testbed_version=2))
+    assert explain_program(resumed).phases_s == explain_program(record).phases_s
+    with pytest.raises(InvalidInputError, match="devices that were added by testbed version 2"):
+        explain_program(dataclasses.replace(resumed, testbed=replace(record.testbed, **fields)))

@@ -1,6 +1,7 @@
 """Where a program's time went, along the chain of operations that determined its end."""
 
 from collections import Counter
+from itertools import pairwise
 
 import msgspec
 import numpy as np
@@ -13,6 +14,7 @@ from qlease.analysis.columns import Floats, Integers, ProgramInput, ResultColumn
 from qlease.analysis.contention import measure_contention_s
 from qlease.client.records.record import ProgramRecord
 from qlease.client.records.tables import flatten_lists
+from qlease.model.errors import InvalidInputError
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import SECOND
 
@@ -97,6 +99,8 @@ def explain_program(program: ProgramInput) -> Explanation:
     """Divide the time from a program's submission to its end, or to its last result so far, among `PHASES`."""
     record = columns.resolve_record(program)
     status, testbed = record.status, Testbed(record.testbed)
+    if status.resumed_testbed_version is not None:
+        _check_devices(record, testbed)
     results = columns.extract_results(record)
     qubit_edges = np.array(_list_dependencies(record, "qubits", "qubits"))
     bit_edges = np.array(_list_dependencies(record, "clbits", "condition_clbits"))
@@ -142,6 +146,20 @@ def explain_program(program: ProgramInput) -> Explanation:
         status.source_operation_count,
         status.source_remote_operation_count,
     )
+
+
+def _check_devices(record: ProgramRecord, testbed: Testbed) -> None:
+    """Raise `InvalidInputError` if a result used a device that the record's version of the testbed lacks."""
+    table, status = record.result_table, record.status
+    routes = {tuple(route) for route in table["route"].drop_null().to_pylist()}
+    processors = set(pc.unique(pc.list_flatten(table["processors"])).to_pylist()).union(*routes)
+    if max(processors, default=0) >= len(testbed.processors) or any(
+        second not in testbed.neighbors[first] for route in routes for first, second in pairwise(route)
+    ):
+        raise InvalidInputError(
+            f"program {status.id} resumed on devices that were added by testbed version "
+            f"{status.resumed_testbed_version}, and its record has only the delays of version {status.testbed_version}"
+        )
 
 
 def _separate_contention(

@@ -71,6 +71,7 @@ class SampledGeneration(NamedTuple):
 def sample_generation(
     testbed: Testbed,
     route: Sequence[int],
+    slot_counts: Sequence[int],
     swapping: Swapping,
     round_count: int,
     booking_counts: Sequence[int] = (),
@@ -78,6 +79,7 @@ def sample_generation(
 ) -> SampledGeneration:
     """With sequential swaps, `route` is in the order of generation. `max_fidelity` is for `min_probability`.
 
+    `slot_counts` has the slots that the attempt can use on each processor of `route`.
     With `booking_counts`, the attempt has a random rank among that many bookings on each link.
     """
     assert swapping.quality is not None
@@ -92,7 +94,7 @@ def sample_generation(
             for link in testbed.list_route_links(route)
         ),
         tuple(spec.gate_duration_ns + spec.measurement_duration_ns for spec in processors),
-        tuple(spec.communication_qubits > 2 * MAX_ROUND_COUNT for spec in processors),
+        tuple(count > 2 * MAX_ROUND_COUNT for count in slot_counts),
         int(_WINDOW_RATIO ** math.floor(math.log(window_ns, _WINDOW_RATIO))) if window_ns > 0 else window_ns,
     )
     return _sample_line(line, swapping, round_count, tuple(booking_counts), min_probability)

@@ -197,9 +197,15 @@ class RouteModel:
         for count in swapping.quality.round_counts:
             booking_counts = self._list_booking_counts(ordered, count) if is_contended else ()
             outcomes[count] = self._describe_shortage(route, swapping, count) or sample_generation(
-                self.testbed, ordered, swapping, count, booking_counts, probability
+                self.testbed, ordered, self._list_slot_counts(ordered), swapping, count, booking_counts, probability
             )
         return outcomes
+
+    def _list_slot_counts(self, route: Route) -> list[int]:
+        """A route that spans regions never has more than the backbone's slots."""
+        if len({self.processor_regions[index] for index in route}) > 1:
+            return [self.count_purifying_slots(index) for index in route]
+        return [self.testbed.processors[index].communication_qubits for index in route]
 
     def _compute_swap_probability(self, route: Route) -> float:
         return math.prod(self.testbed.processors[index].swap_success_probability for index in route[1:-1])
@@ -289,10 +295,11 @@ class RouteModel:
             budget_ns = min(ns + spec.delay_ns for ns, spec in zip(windows_ns, specs, strict=True))
             windows_ns = [budget_ns - trip_ns for trip_ns in trips_ns]
         if swapping.quality is not None:
-            generation = sample_generation(testbed, route, swapping, round_count).generation
+            sample = functools.partial(sample_generation, testbed, route, self._list_slot_counts(route), swapping)
+            generation = sample(round_count).generation
             if swapping.quality.is_contended and len(specs) > 1:
                 counts = self._list_booking_counts(route, round_count)
-                contended = sample_generation(testbed, route, swapping, round_count, counts).generation.probability
+                contended = sample(round_count, counts).generation.probability
                 # Contention makes no route unusable, because a retry passes the other bookings.
                 lowest = min(generation.probability, _MIN_CONTENDED_PROBABILITY)
                 generation = generation._replace(probability=max(contended, lowest))

@@ -1,0 +1,65 @@
+"""Known ways in which an accepted program takes far longer than admission expects. All times are virtual."""
+
+from qlease.compiler.pipeline import compile_submission
+from qlease.devices.kernel.sharing import BackboneScheduler
+from qlease.model.program import Submission
+from qlease.model.testbed import Testbed, TestbedSpec, build_grid_links
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from tests.expected_failures import expect_failure
+from tests.purification.harness import build_submission
+from tests.verify.harness import build_line_testbed, submit_mirror_program
+
+
+@expect_failure(
+    "a suspension discards a delay, so each next run is protected for twice as long", "max(durations_s) < 1"
+)
+def test_long_delay_keeps_no_short_program_waiting():
+    cluster = SimulatedCluster(build_layout(build_line_testbed(2, data_qubits=4), coordinator_count=1))
+    cluster.wait_until_ready()
+    cluster.submit(Submission("OPENQASM 3; qubit[4] q; delay[600s] q;", partition=(0,) * 4, pinned=True, shots=0))
+    durations_s = []
+    for _ in range(5):
+        cluster.simulator.run_for(SECOND)
+        job = cluster.submit(Submission("qreg q[1]; x q;", partition=(0,), pinned=True, shots=0), "other")
+        assert cluster.simulator.wait_until(lambda job=job: job.is_done, 60 * SECOND)
+        durations_s.append(job.status.finished_at - job.status.submitted_at)
+    assert max(durations_s) < 1
+
+
+@expect_failure("admission assumes that the hops' attempts start together", "assert job.refusal or job.is_done")
+def test_cutoff_below_the_attempt_period_is_refused_or_met_beside_a_busy_link():
+    cluster = SimulatedCluster(build_layout(build_line_testbed(3), coordinator_count=1))
+    cluster.submit(build_submission((0, 1), 16, 4000), "other")
+    cluster.run_until(2 * SECOND)
+    job = cluster.submit(build_submission((0, 2), 1, 10, cutoff_ms=0.01))
+    cluster.simulator.wait_until(lambda: job.is_done, 8 * SECOND)
+    assert job.refusal or job.is_done
+
+
+@expect_failure("a region takes a backbone that is 200 ms late for lost", '["rollbacks"] == 0')
+def test_backbone_with_long_turns_only_slows_its_programs(monkeypatch):
+    cluster = SimulatedCluster(build_layout(TestbedSpec(48, build_grid_links(6, 8)), 5, region_count=2))
+    submit_mirror_program(cluster, (0, 47), gate_count=200, executions=20, is_clifford=True)
+    cluster.run_until(2 * SECOND)
+    take_schedule = BackboneScheduler.take_schedule
+
+    def take_schedule_slowly(scheduler):
+        cluster.simulator.hosts["worker-0"].process.local_time_ns += 150 * MILLISECOND
+        return take_schedule(scheduler)
+
+    monkeypatch.setattr(BackboneScheduler, "take_schedule", take_schedule_slowly)
+    cluster.simulator.run_for(3 * SECOND)
+    assert cluster.get_cluster_status().counters["rollbacks"] == 0
+
+
+@expect_failure("the cost of sampling ignores the number of distinct outcomes", "> 1.5 *")
+def test_many_distinct_outcomes_raise_the_estimate_of_sampling():
+    costs_s = [
+        compile_submission(
+            Submission(f"qreg q[18]; creg c[18]; {gates} measure q -> c;", shots=10_000_000, ideal=True),
+            Testbed(TestbedSpec()),
+        ).demand.sampling_cost_s
+        for gates in ("h q;", "h q[0];" + "".join(f"x q[{index}];" for index in range(1, 18)))
+    ]
+    assert costs_s[0] > 1.5 * costs_s[1]
