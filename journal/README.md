@@ -17,6 +17,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 | [When is a log known to be complete?](recovery.md) | One rule decides that for starts, backups and forced recovery. |
 | [How do replicas join and leave?](membership.md) | One step at a time, and safely with old disks. |
 | [How does a running cluster change?](cluster-map.md) | The catalog replicates a numbered map of it. |
+| [Which map counts after a restore?](map-authority.md) | Only the one in the catalog's log. |
 | [How is the testbed shared?](one-share-measure.md) | By one measure of usage, in place of five that disagreed. |
 | [Where does a program run?](placement.md) | Where it adds the least to all programs' durations. |
 | [Why is a circuit rewritten?](circuit-rewriting.md) | One pair can serve many gates. |
@@ -24,6 +25,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 | [Why are counts refused instead of approximated?](exact-relaxation-by-default.md) | A script never reads the note that says so. |
 | [Why does large data move in pieces?](bulk-data.md) | One large message stalled every leader in turn. |
 | [Where do old results go?](archive.md) | To an object store, because no disk holds a year of them. |
+| [Who may erase an archived object?](archive-ownership.md) | The history that wrote it, until an operator hands it over. |
 | [How are rare failures tested?](fault-simulation.md) | The production nodes run on a virtual clock, network and disk. |
 
 ## Devices and routes
@@ -67,6 +69,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [Losing a coordinator at peak load](failover.md)
 - [Catching up at peak load](catch-up.md)
 - [The record store with 100,000 programs](record-store-scale.md)
+- [The end marker](end-marker.md)
 - [Packed tombstones](packed-tombstones.md)
 - [Rebuilding a shard from its records](shard-salvage.md)
 - [A shard's outage stays with that shard](partial-outages.md)
@@ -77,6 +80,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [Admission's closed forms on the kernel](admission-on-the-kernel.md)
 - [One fair queue and preemption, in place of reserves](fair-share.md)
 - [Running fewer programs on slow hosts](load-shedding.md)
+- [Deadlines for batches of different circuits](mixed-batches.md)
 - [Estimates](estimates.md)
 - [Placement once links, and not corrections, limit programs](placement-with-frames.md)
 - [What limits `mixed`, and what placement can still gain](placement-horizon.md)
@@ -95,6 +99,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [Runaway loops and large Stim noise](runaway-sources.md)
 - [Automatic partitioning](automatic-partitioning.md)
 - [Batches](batches.md)
+- [Default executions on the routes that a program gets](executions-on-real-routes.md)
 - [The CPU time of small programs](small-programs.md)
 
 ## Sampler
@@ -118,6 +123,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [Failover in the client and the load generator](client-failover.md)
 - [The client on other systems, and its lowest dependencies](client-portability.md)
 - [Circuits of PennyLane, Cirq and pytket](library-exporters.md)
+- [Their exports are compared with their matrices](checked-library-exports.md)
 - [`transpile` is checked against its own input](transpile-input.md)
 - [Explanations, sweeps and the Qiskit adapter](researcher-tools.md)
 - [Output directories only gain files](output-directories.md)
@@ -164,6 +170,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 
 - [Checking the promises from outside](promise-check.md)
 - [Bugs found by the simulator and by chaos runs](bugs-found.md)
+- [Simulating all combinations of submission fields](submission-combinations.md)
 - [Checking the changes since 0.1.0](upgrade-check.md)
 - [An independent check of declared time and Pauli frames](independent-device-check.md)
 - [An independent check of changes to a running cluster](independent-change-check.md)
