@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from qlease.compiler import frame
-from qlease.devices.kernel import hardware, loading, tables
+from qlease.devices.kernel import hardware, loading, run_graph, tables
 from qlease.devices.kernel.executor import Executor
 from qlease.devices.region.processing import StepProcessor
 from qlease.devices.shard_session import ShardSession
@@ -114,7 +114,7 @@ def skip_frame_wait(monkeypatch):
         graph = decode_part_graph(encoded)
         return replace(graph, roles=memoryview(bytes(role & ~Role.APPLIES_FRAME for role in graph.roles)))
 
-    monkeypatch.setattr(loading, "decode_part_graph", decode_without_waits)
+    monkeypatch.setattr(run_graph, "decode_part_graph", decode_without_waits)
 
 
 def propagate_frame_wrongly(monkeypatch):
