@@ -21,10 +21,12 @@ class RegionalCluster(SimulatedCluster):
         create_gateway=None,
         data_qubit_count=DATA_QUBIT_COUNT,
         overrides=(),
+        layout_fields=(),
         **settings,
     ):
         spec = build_line_testbed(3 * region_count, data_qubits=data_qubit_count, processor_overrides=overrides)
         fields = {"coordinator_count": coordinator_count, "shard_count": shard_count, "settings": Settings(**settings)}
+        fields.update(layout_fields)
         layout = build_layout(spec, 1 + 2 * region_count, True, region_count, has_regional_schedulers=True, **fields)
         assert layout.processor_regions == tuple(index // 3 for index in range(3 * region_count))
         super().__init__(layout, create_gateway=create_gateway)

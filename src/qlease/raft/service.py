@@ -212,8 +212,10 @@ class ReplicatedService:
 
     def _handle_forwarded(self, sender: str, payload: bytes) -> None:
         forwarded, leader = decode_forwarded(payload), self.replica.leader
-        if sender in self.replica.peers and forwarded.payload[0] == Kind.RESPONSE:
+        if forwarded.payload[0] == Kind.RESPONSE:
             self.environment.send(forwarded.caller, forwarded.payload)
+        elif forwarded.destination is not None:
+            self.environment.send(forwarded.destination, encode_forwarded(forwarded.caller, forwarded.payload))
         elif sender in self.replica.peers:
             self.reachability.record_forwarded_request()
             self._accept_request(forwarded.caller, forwarded.payload, sender)

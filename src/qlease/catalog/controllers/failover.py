@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping, Sequence, Set
 from typing import Final
 
 from qlease.catalog.controllers.path_probe import PathProbe
+from qlease.catalog.controllers.worker_cuts import WorkerCuts
 from qlease.catalog.service import CatalogService
 from qlease.catalog.state.machine import encode_command
 from qlease.model.time_units import MILLISECOND
@@ -24,8 +25,8 @@ _RETRY_TICKS: Final = 2
 _DEAD_TICKS: Final = 8
 # A worker that a shard reports silent has lost its runs already. If an idle spare answers, it moves after this long.
 _SILENT_TICKS: Final = 2
-# A live worker moves after this long without its relays or a shard, whose leader steps down sooner if that helps.
-# Nothing tests those paths of its home while it is away, so it stays away for `_FLAP_TICKS`.
+# A live worker moves after this long without a neighbor, its relays or a shard, whose leader may step down sooner.
+# Only its home's paths to neighbors are tested while it is away, so it stays away for `_FLAP_TICKS`.
 _DISCONNECTED_TICKS: Final = 24
 # The nodes of a new cluster start in any order, so one that has never answered gets longer.
 _START_TICKS: Final = 80
@@ -69,6 +70,7 @@ class CatalogNode(RoutedNode[CatalogService]):
             shards = leader.shards
             statuses = leader.workers.list_statuses(only_fresh=True)
             self._mover.record_silences(leader.workers.silence_reporters)
+            self._mover.record_cuts(leader.workers.worker_cuts)
             self._mover.run_tick(statuses, leader.workers.disconnected_workers, [item.get_leader() for item in shards])
             self._mover.replace_silent_workers([item.status for item in shards if item.status and item.is_reachable])
             leader.set_avoided_nodes(self._mover.count_avoided_ticks())
@@ -122,7 +124,11 @@ class _WorkerMover:
         self._settled_until_ticks: dict[str, int] = {}
         # By worker and shard, the last tick in which the shard reported it silent.
         self._silence_ticks: collections.defaultdict[str, dict[int, int]] = collections.defaultdict(dict)
+        self._cuts = WorkerCuts(layout.parent_workers)
         self._path_probes: dict[str, PathProbe] = {}
+        # By worker, the neighbors that it needed when it last left its home, and the test of its return.
+        self._lost_peers: dict[str, Set[str]] = {}
+        self._home_probes: dict[str, PathProbe] = {}
         self._rejected_adopters: dict[str, set[str]] = {}
 
     def count_avoided_ticks(self) -> dict[str, int]:
@@ -133,8 +139,18 @@ class _WorkerMover:
         for worker, shards in silence_reporters.items():
             self._silence_ticks[get_worker_name(worker)].update(dict.fromkeys(sorted(shards), self._tick))
 
+    def record_cuts(self, cuts: Set[frozenset[int]]) -> None:
+        """A dead or starting node explains the cuts of its workers."""
+
+        def is_running(worker: str) -> bool:
+            node = get_owner(self._router.owners, worker).node
+            return not (self._is_dead(node) or self._is_starting(node))
+
+        named_cuts = (set(map(get_worker_name, cut)) for cut in cuts)
+        self._cuts.run_tick(cut for cut in named_cuts if all(map(is_running, cut)))
+
     def record_answer(self, sender: str, table: OwnerTable) -> None:
-        for probe in self._path_probes.values():
+        for probe in (*self._path_probes.values(), *self._home_probes.values()):
             probe.record_answer(sender, table.origin)
         if (node := table.origin or sender) in self._heard_ticks:
             self._record_life(node, self._tick)
@@ -178,7 +194,7 @@ class _WorkerMover:
         router = self._router
         self._tick += 1
         self._shard_leaders = shard_leaders
-        self._update_disconnections(set(map(get_worker_name, disconnected_workers)))
+        self._update_disconnections({*map(get_worker_name, disconnected_workers), *self._cuts.required_peers})
         owners = {worker: router.owners[worker] for worker in router.owners if worker in self._heard_ticks}
         away = {worker: owner for worker, owner in owners.items() if owner.node != worker}
         # These nodes are always probed, because a probe also restores the table of a restarted one.
@@ -223,8 +239,23 @@ class _WorkerMover:
     def _return_workers(self, away: Mapping[str, Owner]) -> None:
         for worker, owner in away.items():
             return_tick = max(self._earliest_return_ticks.get(worker, 0), self._avoided_until_ticks.get(worker, 0))
-            if self._is_home_ready(worker) and (self._tick >= return_tick or self._is_dead(owner.node)):
+            if self._is_home_ready(worker) and (
+                self._is_dead(owner.node) or (self._tick >= return_tick and self._probe_home(worker, owner.node))
+            ):
                 self._propose_move(worker, worker, "its home is ready")
+
+    def _probe_home(self, worker: str, node: str) -> bool:
+        """Return whether the home of `worker` reaches the neighbors for whose sake it has moved to `node`."""
+        if not (peers := self._lost_peers.get(worker)):
+            return True
+        probe = self._home_probes.pop(worker, None) or PathProbe(node, worker, self._group_peer_nodes(peers))
+        should_move = probe.evaluate_move(requires_improvement=False)
+        if should_move is None:
+            self._home_probes[worker] = probe
+            probe.send_probes(self._router)
+        elif not should_move:
+            self._earliest_return_ticks[worker] = self._tick + _PENALTY_TICKS
+        return bool(should_move)
 
     def _move_dead_workers(self, busy_fractions: Mapping[str, float]) -> None:
         nodes = self._list_worker_nodes()
@@ -268,7 +299,8 @@ class _WorkerMover:
                 rejected.clear()
             adopter = next(name for name in adopters if name not in rejected)
             probe = PathProbe(node, adopter, self._list_peer_groups(worker))
-        should_move = probe.evaluate_move(requires_improvement=self._tick < self._settled_until_ticks.get(worker, 0))
+        is_settled = self._tick < self._settled_until_ticks.get(worker, 0)
+        should_move = probe.evaluate_move(requires_improvement=is_settled or worker in self._cuts.required_peers)
         if should_move is None:
             self._path_probes[worker] = probe
             probe.send_probes(self._router)
@@ -279,10 +311,14 @@ class _WorkerMover:
         return probe.adopter if should_move else None
 
     def _list_peer_groups(self, worker: str) -> list[list[str]]:
-        """Return the relays of `worker` as one group, and one for each shard that has recently reported it silent."""
+        """Return the relays of `worker` as one group, and one for each required neighbor and each recent silence."""
         silences = self._silence_ticks[worker].items()
         groups = [[self._shard_leaders[shard]] for shard, tick in silences if self._tick - tick < _FLAP_TICKS]
+        groups += self._group_peer_nodes(self._cuts.required_peers.get(worker, set()))
         return [*groups, list_candidates(self._layout, get_node_index(worker))]
+
+    def _group_peer_nodes(self, peers: Set[str]) -> list[list[str]]:
+        return [[node] for node in sorted({get_owner(self._router.owners, peer).node for peer in peers})]
 
     def _propose_move(self, worker: str, node: str, reason: str) -> None:
         def finish(_: object = None) -> None:
@@ -293,6 +329,9 @@ class _WorkerMover:
             previous = get_owner(self._router.owners, worker)
             if node == worker:
                 self._return_ticks[worker] = self._tick
+            elif previous.node == worker:
+                self._lost_peers[worker] = self._cuts.required_peers.get(worker, set())
+            self._home_probes.pop(worker, None)
             if self._is_disconnected(worker):
                 until_tick = self._tick + _FLAP_TICKS
                 self._avoided_until_ticks[previous.node] = self._settled_until_ticks[worker] = until_tick

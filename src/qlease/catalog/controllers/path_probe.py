@@ -1,4 +1,4 @@
-"""Tests whether a move would reconnect a worker, with probes that its relays and shard leaders forward."""
+"""Tests whether a move would reconnect a worker, with probes that its relays, shard leaders and neighbors forward."""
 
 from collections.abc import Sequence
 from typing import Final

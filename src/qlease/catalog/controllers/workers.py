@@ -59,6 +59,8 @@ class WorkerMonitor:
         self.down_workers: set[int] = set()
         # These answer probes, but reach no relay, lose messages or are silent for a shard, unlike as many others.
         self.disconnected_workers: set[int] = set()
+        # The pairs of neighbors, neither of them disconnected, of which one reports the other unreachable.
+        self.worker_cuts: set[frozenset[int]] = set()
         # By worker, the shards that report it silent.
         self.silence_reporters: dict[int, set[int]] = {}
         # The same for the workers that are down for no other reason. Other shards' programs continue on them.
@@ -187,6 +189,7 @@ class WorkerMonitor:
         }
         if len(lossy) <= sum(not statuses[worker].relay_loss_count for worker in witnesses):
             self.disconnected_workers |= lossy
+        self.worker_cuts = {cut for cut in cuts if len(cut) == 2 and cut.isdisjoint(self.disconnected_workers)}
         faulty_workers = self.down_workers | disconnected | lossy
         doubted |= lossy
         if faulty_workers and len(statuses.keys() - faulty_workers) < _WITNESS_COUNT:

@@ -20,10 +20,12 @@ from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import SchedulerRequest, User
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.compression import decompress_frame
-from qlease.protocol.layout import Layout, get_node_index, get_role
+from qlease.protocol.layout import Layout, get_coordinator, get_node_index
 from qlease.protocol.node import Environment, Kind
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.raft.service import GetReplicaStatus, ReplicaStatus, fail_on_error
 from qlease.runtime.router import RoutedNode
+from qlease.runtime.rpc.client import FIRST_RETRY_NS
 from qlease.runtime.rpc.requests import Forwarded, Reply, decode_forwarded, decode_request, encode_forwarded
 from qlease.runtime.rpc.searches import LeaderSearches
 from qlease.scheduler.performance.network import Network
@@ -38,6 +40,8 @@ _FULL_REPORT_PERIOD = 4
 # A scheduler that cannot reach a shard for this many ticks leaves its region to the standbys for this long.
 _MAX_CUT_TICK_COUNT = 8
 _STEP_DOWN_NS = 5 * SECOND
+# A standby's probe of the active node ends before the caller's first retry.
+_PROBE_TIMEOUT_NS = FIRST_RETRY_NS * 3 // 4
 
 _logger = logging.getLogger(__name__)
 
@@ -54,6 +58,9 @@ class SchedulerNode:
         self.scheduler: Scheduler | None = None
         self._has_real_hosts = has_real_hosts
         self._tick_count = self._report_count = 0
+        # The active node, if it has not answered this standby's last probe.
+        self._unreachable_node: str | None = None
+        self._next_probe_ns = environment.read_clock()
         self._searches = LeaderSearches(environment.read_clock)
         self._client = create_client(environment, layout)
         self._load_layout(layout)
@@ -198,15 +205,33 @@ class SchedulerNode:
 
     def _handle_forwarded(self, sender: str, forwarded: Forwarded) -> None:
         """A standby passes requests and responses between the active node and a caller that cannot reach it."""
-        is_peer, active_node = get_role(sender) == "scheduler", self._session.active_node
-        if is_peer and forwarded.payload[0] == Kind.RESPONSE:
+        active_node = self._session.active_node
+        if forwarded.payload[0] == Kind.RESPONSE:
             self.environment.send(forwarded.caller, forwarded.payload)
-        elif is_peer:
+        elif sender != forwarded.caller:
             self._accept_request(forwarded.caller, forwarded.payload, sender)
         elif self.scheduler is None and active_node is not None and active_node != self.environment.name:
-            self.environment.send(active_node, encode_forwarded(sender, forwarded.payload))
+            self._forward_request(forwarded, active_node)
         else:
             self._accept_request(sender, forwarded.payload, None)
+
+    def _forward_request(self, request: Forwarded, active_node: str) -> None:
+        """If this node cannot reach `active_node` either, a catalog replica of a third coordinator is the proxy."""
+
+        def record_probe_result(result: object) -> None:
+            self._unreachable_node = None if isinstance(result, ReplicaStatus) else active_node
+
+        environment, layout = self.environment, self._layout
+        ends = (get_coordinator(environment.name), get_coordinator(active_node))
+        proxies = [name for name in layout.list_catalog_replicas() if get_coordinator(name) not in ends]
+        if active_node == self._unreachable_node and proxies and layout.protocol_version >= RELEASE_0_8_VERSION:
+            payload = encode_forwarded(request.caller, request.payload, active_node)
+            environment.send(environment.random.choice(proxies), payload)
+        else:
+            environment.send(active_node, encode_forwarded(request.caller, request.payload))
+        if (now_ns := environment.read_clock()) >= self._next_probe_ns:
+            self._next_probe_ns = now_ns + _PROBE_TIMEOUT_NS
+            self._client.call([active_node], GetReplicaStatus(), ReplicaStatus, record_probe_result, _PROBE_TIMEOUT_NS)
 
     def _accept_request(self, caller: str, payload: bytes, proxy: str | None) -> None:
         request, reply = decode_request(self.environment, caller, payload, _request_decoder)

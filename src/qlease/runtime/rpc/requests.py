@@ -35,10 +35,14 @@ class Response(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Forwarded(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A request or response that a follower passes between its leader and `caller`, which cannot reach each other."""
+    """A request or response that a follower passes between its leader and `caller`, which cannot reach each other.
+
+    From `RELEASE_0_8_VERSION` on, any replica passes a request with a `destination` to that node of another group.
+    """
 
     caller: str
     payload: bytes
+    destination: str | None = None
 
 
 _forwarded_decoder = msgspec.msgpack.Decoder(Forwarded)
@@ -78,8 +82,9 @@ class Reply:
         )
 
 
-def encode_forwarded(caller: str, payload: bytes) -> bytes:
-    return encode_payload(Kind.FORWARDED, Forwarded(caller, payload))
+def encode_forwarded(caller: str, payload: bytes, destination: str | None = None) -> bytes:
+    """Without a `destination`, the encoding is that of earlier protocol versions."""
+    return encode_payload(Kind.FORWARDED, Forwarded(caller, payload, destination) if destination else (caller, payload))
 
 
 def decode_forwarded(payload: bytes) -> Forwarded:
