@@ -208,10 +208,11 @@ def test_link_is_down_only_if_an_end_cannot_reach_the_controller(peer, down_link
     catalog = cluster.simulator.get_node(cluster.find_leader(cluster.groups[0]))
     cluster.simulator.partition_network([get_host_name(cluster, 0)], [peer])
     job = submit_mirror_program(cluster, partition=(0, 2))
-    cluster.simulator.run_for(6 * SECOND)
+    cluster.simulator.wait_until(lambda: catalog.leader.workers.down_links, 6 * SECOND)
     assert get_host_name(cluster, 1) == "worker-2"
     assert (catalog.leader.workers.down_links, catalog.leader.workers.down_processors) == (down_links, set())
     assert job.is_done == (not down_links)
+    assert cluster.run_until_done(6 * SECOND) and job.status.state == "completed"
 
 
 def test_worker_is_heard_although_a_status_of_its_earlier_process_arrived_last():

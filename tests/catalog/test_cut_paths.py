@@ -13,6 +13,7 @@ from qlease.runtime.rpc.requests import decode_forwarded
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.catalog.regions import RegionalCluster, build_program
+from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, submit_mirror_program, wait_for_results
 
 
@@ -144,3 +145,12 @@ def test_standby_sends_a_destination_only_once_the_upgrade_is_activated(version)
     cluster.submit(build_program((0, 1)))
     cluster.run_for(5)
     assert destinations - {None} == ({"scheduler-0-c0"} if version >= RELEASE_0_8_VERSION else set())
+
+
+@expect_failure("only a region's own nodes name its active scheduler to a gateway", "assert job.status")
+def test_gateway_that_reaches_no_scheduler_of_a_region_submits_to_it():
+    cluster = RegionalCluster(coordinator_count=3)
+    cluster.simulator.partition_network(cluster.layout.rank_schedulers(0), cluster.layout.list_gateways())
+    job = cluster.submit(build_program((0, 1)))
+    cluster.run_for(10)
+    assert job.status
