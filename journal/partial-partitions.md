@@ -13,6 +13,7 @@ The fault model says that any partition costs only rollbacks. Tests with packet 
 
 A parent goes first if it has lost several neighbors and more than half, because one move then replaces many. After 12 s without success it is the other end's turn.
 Every such move needs a probe that the adopter answers and the present node does not, so a late keepalive alone moves nothing.
+A first version added a cut's ticks to those of a worker's other disconnections. A short isolation then moved the worker for a whole minute, which the test with random outages caught.
 On real processes, a program that needs the cut path completed 13 s after the cut. Before, it failed after about 63 s.
 
 ## Between a gateway and a scheduler

@@ -124,7 +124,7 @@ class _WorkerMover:
         self._settled_until_ticks: dict[str, int] = {}
         # By worker and shard, the last tick in which the shard reported it silent.
         self._silence_ticks: collections.defaultdict[str, dict[int, int]] = collections.defaultdict(dict)
-        self._cuts = WorkerCuts(layout.parent_workers)
+        self._cuts = WorkerCuts(layout.parent_workers, _DISCONNECTED_TICKS)
         self._path_probes: dict[str, PathProbe] = {}
         # By worker, the neighbors that it needed when it last left its home, and the test of its return.
         self._lost_peers: dict[str, Set[str]] = {}
@@ -194,7 +194,7 @@ class _WorkerMover:
         router = self._router
         self._tick += 1
         self._shard_leaders = shard_leaders
-        self._update_disconnections({*map(get_worker_name, disconnected_workers), *self._cuts.required_peers})
+        self._update_disconnections(set(map(get_worker_name, disconnected_workers)))
         owners = {worker: router.owners[worker] for worker in router.owners if worker in self._heard_ticks}
         away = {worker: owner for worker, owner in owners.items() if owner.node != worker}
         # These nodes are always probed, because a probe also restores the table of a restarted one.
@@ -216,7 +216,7 @@ class _WorkerMover:
         avoided = {worker for worker in away if self._tick < self._avoided_until_ticks.get(worker, 0)}
         self._return_workers({worker: owner for worker, owner in away.items() if worker not in avoided})
         if any(map(self._is_dead, {*self._probe_ticks, *involved})) or any(
-            map(self._is_disconnected, self._disconnected_ticks)
+            map(self._is_disconnected, (*self._disconnected_ticks, *self._cuts.required_peers))
         ):
             self._move_dead_workers(busy_fractions)
             # A worker without an adopter returns even to an avoided home.
@@ -234,7 +234,8 @@ class _WorkerMover:
         counts -= collections.Counter(counts.keys() - disconnected)
         counts.update([worker for worker in disconnected if counts[worker] < _DISCONNECTED_TICKS + _DEAD_TICKS])
         self._path_probes = {w: probe for w, probe in self._path_probes.items() if self._is_disconnected(w)}
-        self._rejected_adopters = {w: nodes for w, nodes in self._rejected_adopters.items() if w in counts}
+        workers = counts.keys() | self._cuts.required_peers.keys()
+        self._rejected_adopters = {w: nodes for w, nodes in self._rejected_adopters.items() if w in workers}
 
     def _return_workers(self, away: Mapping[str, Owner]) -> None:
         for worker, owner in away.items():
@@ -385,7 +386,7 @@ class _WorkerMover:
         return self._heard_ticks.get(node) is None and self._tick < self._grace_ticks
 
     def _is_disconnected(self, worker: str) -> bool:
-        return self._disconnected_ticks[worker] >= _DISCONNECTED_TICKS
+        return self._disconnected_ticks[worker] >= _DISCONNECTED_TICKS or worker in self._cuts.required_peers
 
     def _count_silent_ticks(self, node: str) -> int:
         return self._tick - self._probe_ticks.get(node, self._tick)
