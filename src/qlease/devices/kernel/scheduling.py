@@ -146,11 +146,16 @@ def set_backbone_slots(tables: Tables, index: int, slot_count: int) -> bool:
 
 @jit_entry_point
 def convert_input_time(tables: Tables, time_ns: int) -> int:
-    """Return the kernel time at which an input takes effect. An idle kernel moves there at once."""
+    """Return the kernel time at which an input takes effect.
+
+    A kernel without tasks moves there at once, or to its next event. The input's tasks would otherwise be due at the
+    time of the last event, and the idle time since then would count as a pause of the host.
+    """
     counters = tables.counters[0]
     time_ns = int(max(counters.now_ns, time_ns - counters.pause_ns))
-    if not (counters.tasks or find_next_event(tables)):
-        counters.now_ns = time_ns
+    if not counters.tasks:
+        index = find_next_event(tables)
+        counters.now_ns = max(counters.now_ns, min(time_ns, tables.nodes[index].key)) if index else time_ns
     return time_ns
 
 
