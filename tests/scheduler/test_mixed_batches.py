@@ -1,5 +1,6 @@
 """A batch of different circuits is admitted by all of them, whatever their order."""
 
+import itertools
 import re
 from random import Random
 
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from qlease.model.errors import OverloadedError, ProgramRefusedError
 from qlease.model.placement_check import describe_placement_defect
 from qlease.model.testbed import TestbedSpec, build_grid_links
-from qlease.model.time_units import SECOND
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.scheduler.admission import batch_planner
 from qlease.scheduler.performance.network import Network
 from qlease.scheduler.placement.load_aware import LoadAwarePolicy
@@ -177,3 +178,14 @@ def test_circuit_without_a_route_is_named_if_the_union_is_infeasible():
     demands = [build_demand(edges, qubit_count=1, pinned=tuple(range(7))) for edges in graphs]
     with pytest.raises(ProgramRefusedError, match=r"sources\[40\]: no route joins processor 0 to processor 6"):
         admit_demands(scheduler, "ada", demands)
+
+
+@pytest.mark.parametrize("times_ms", list(itertools.permutations([200, 300, 400])))
+def test_successor_that_has_waited_does_not_reserve_the_data_qubits_of_its_sequence(times_ms):
+    scheduler, demand = Scheduler(FULL), build_demand(remote_count=1, pinned=(0, 1), deadline_s=3600.0)
+    demands = [replace(demand, local_path_ns=time_ms * MILLISECOND) for time_ms in (3000, *times_ms)]
+    programs = admit_demands(scheduler, "ada", demands)
+    scheduler.table.set_remaining_fraction(programs[0], 0.01)
+    for _ in range(4):
+        scheduler.finish_programs()
+    run_all_programs(scheduler)

@@ -53,7 +53,7 @@ class ReservationTable:
                 overdue := [program for program in account.waiting if self._is_overdue(program, free)]
             ):
                 programs[min(overdue, key=lambda program: program.waiting_since_s)] = 0
-        ordered = sorted((program for program in programs if program.plan), key=lambda p: p.waiting_since_s)
+        ordered = sorted(filter(self._can_reserve, programs), key=lambda p: p.waiting_since_s)
         self.indexes = {program: index for index, program in enumerate(ordered)}
         self._entries = self._build_entries(free)
 
@@ -122,10 +122,15 @@ class ReservationTable:
         lacks_qubits = program.blocker is not None and program.blocker.resource == "data qubits"
         return 0.0 if lacks_qubits else now_s + TIME_SLICE_S * self._time_scale
 
+    def _can_reserve(self, program: ScheduledProgram) -> bool:
+        """A deadline that the guard has not reserved waits for those that it has, so they must not wait for it."""
+        has_deadline = self._guard.now_s < program.due_at_s < np.inf
+        return program.plan is not None and (not has_deadline or self._guard.is_reserved(program))
+
     def _is_overdue(self, program: ScheduledProgram, free_data_qubits: IntArray) -> bool:
         """A program waits one second for each multiple of its user's fair share that it needs."""
         waited_s, blocker = (self._guard.now_s - program.waiting_since_s) / self._time_scale, program.blocker
-        if waited_s < MIN_WAIT_S or program.plan is None or blocker is None:
+        if waited_s < MIN_WAIT_S or blocker is None or not self._can_reserve(program):
             return False
         if blocker.is_deadline:
             return True

@@ -1,7 +1,7 @@
 """Keeps the admitted deadlines attainable: which programs may start beside them, and which must be suspended."""
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
@@ -248,7 +248,9 @@ class DeadlineGuard:
             assigned = {other for member, _ in placed for other in (member, *member.sequence)}
             durations_s = [self.estimate_nominal_s(member.demand) for member in members if member not in assigned]
             for member, plan in placed:
-                counts = Counter(item.footprint for item in (plan, *member.list_successor_plans(plan)))
+                counts = {plan.footprint: 1}
+                for successor_plan in member.list_successor_plans(plan):
+                    counts[successor_plan.footprint] = counts.get(successor_plan.footprint, 0) + 1
                 if durations_s:
                     copy_count = np.maximum(np.array(durations_s) / self.estimate_nominal_s(member.demand), 1).sum()
                     counts[plan.footprint] += math.ceil(copy_count / len(placed))
