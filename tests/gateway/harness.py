@@ -63,10 +63,13 @@ class RunningGateway:
         connection.sendall(data.encode("latin-1"))
         return connection
 
+    def call_in_loop(self, callback):
+        self._loop.call_soon_threadsafe(callback)
+
     def stop(self):
         for client in self._clients:
             client.close()
-        self._loop.call_soon_threadsafe(self._stopping.set)
+        self.call_in_loop(self._stopping.set)
         self._thread.join(TIMEOUT_S)
 
     async def _serve(self, started):

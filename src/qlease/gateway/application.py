@@ -23,6 +23,7 @@ from qlease.gateway.routes import (
     testbed_routes,
     user_routes,
 )
+from qlease.gateway.routes.downloads import send_large_response
 from qlease.gateway.routes.public_routes import PublicRoutes
 from qlease.model.errors import InvalidInputError, NotFoundError, QleaseError
 
@@ -65,6 +66,7 @@ def _require_token(gateway: Gateway, handler: Handler) -> RequestHandler:
         connection = request.protocol
         assert isinstance(connection, HttpConnection)
         identity = await gateway.authenticator.authenticate_request(request)
+        connection.record_request(identity.user.name)
         with convert_uncommitted_refusal(request):
             gateway.rate_limiter.count_request(identity.user.name)
         with ExitStack() as resources:
@@ -72,6 +74,7 @@ def _require_token(gateway: Gateway, handler: Handler) -> RequestHandler:
             # A read may have waited for the end of a partition in which its token was revoked.
             if request.method == "GET" and not response.prepared:
                 await call.revalidate()
+                return await send_large_response(call, response)
             return response
 
     return handle_call

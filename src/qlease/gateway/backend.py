@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from types import NoneType, UnionType
 from typing import Any, TypeVar, overload
 from weakref import WeakValueDictionary
@@ -43,7 +43,7 @@ from qlease.runtime.rpc.client import AsyncRequestClient
 
 T = TypeVar("T")
 
-# The pages, lists and programs that one user can await from one shard.
+# The pages, lists and programs that one user can await from one shard, and likewise from each other resource.
 MAX_USER_READ_COUNT = 16
 # A shard can commit a map before this gateway receives it.
 MAP_WAIT_INTERVAL_S = 0.05
@@ -139,12 +139,18 @@ class Backend:
             request, ReadResults | ReadPairs | ReadBlob | ListPrograms | GetProgram | HasTombstone
         ):
             return await self.client.call(replicas, request, response_type, timeout_s=timeout_s)
-        queued_at = self._read_clock()
-        async with self._read_slots.setdefault((request.user, replicas[0]), asyncio.Semaphore(MAX_USER_READ_COUNT)):
+        async with self.hold_user_slot(request.user, replicas[0]):
+            return await self.client.call(replicas, request, response_type, timeout_s=timeout_s)
+
+    @contextlib.asynccontextmanager
+    async def hold_user_slot(self, user: str | None, resource: str) -> AsyncIterator[None]:
+        """Wait until fewer than `MAX_USER_READ_COUNT` requests of `user` use `resource`."""
+        queued_at, timeout_s = self._read_clock(), self._timeout_s
+        async with self._read_slots.setdefault((user, resource), asyncio.Semaphore(MAX_USER_READ_COUNT)):
             # Its client has probably disconnected, and a backlog of such reads would delay every later one.
             if self._read_clock() - queued_at > timeout_s:
                 raise UnavailableError(f"the read has waited for over {timeout_s:g} s behind this user's other reads")
-            return await self.client.call(replicas, request, response_type, timeout_s=timeout_s)
+            yield
 
     async def cancel_program(self, request: CancelProgram) -> ProgramStatus:
         """Only a read may refuse. A later copy of a refused `request` could find the program, and cancel it."""

@@ -3,7 +3,7 @@
 import asyncio
 import re
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import AbstractAsyncContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -192,6 +192,10 @@ class Call:
 
     def hold_quota(self, quota: Quota, amount: int = 1) -> None:
         self.resources.enter_context(quota.hold(self.user.name, amount))
+
+    def hold_slot(self, resource: str = "catalog") -> AbstractAsyncContextManager[None]:
+        """Queue this user's concurrent uses of `resource` here, where they delay no other user."""
+        return self.gateway.backend.hold_user_slot(self.user.name, resource)
 
     async def read_body(self, max_bytes: int) -> bytes:
         """Return the body, charged to the user's buffer quota as it arrives."""

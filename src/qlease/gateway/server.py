@@ -15,6 +15,7 @@ from qlease.gateway.application import build_application
 from qlease.gateway.context import Gateway
 from qlease.gateway.map_refresh import MapRefresher
 from qlease.gateway.middleware.connection import HttpConnection
+from qlease.gateway.middleware.connection_table import ConnectionTable
 from qlease.gateway.options import GatewayOptions
 from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.processes.pool import ProcessPool
@@ -63,11 +64,11 @@ async def serve_http(gateway: Gateway) -> AsyncIterator[int]:
     await runner.setup()
     server = runner.server
     assert server is not None
-    open_connections: set[HttpConnection] = set()
+    connections: ConnectionTable[HttpConnection] = ConnectionTable(options.limits.max_connections)
     monitor = asyncio.create_task(gateway.stalls.run())
     try:
         listener = await asyncio.get_running_loop().create_server(
-            lambda: HttpConnection(server, options.limits, open_connections, gateway.stalls),
+            lambda: HttpConnection(server, options.limits, connections, gateway.stalls),
             options.host,
             options.port,
             ssl=options.ssl_context,

@@ -5,6 +5,7 @@ import logging
 
 from aiohttp import web
 
+from qlease.gateway.middleware.connection_table import ConnectionTable
 from qlease.gateway.middleware.responses import build_error_response
 from qlease.gateway.middleware.stalls import StallMonitor
 from qlease.gateway.options import GatewayLimits
@@ -17,11 +18,11 @@ logger = logging.getLogger(__name__)
 class HttpConnection(web.RequestHandler):
     """One client connection. It is aborted once its send buffer has stayed full for `write_timeout_s`.
 
-    `open_connections` is shared by one listener. A connection beyond `max_connections` is closed at once.
+    `table` is shared by one listener, and chooses the connection to close beyond `max_connections`.
     """
 
     def __init__(
-        self, server: web.Server, limits: GatewayLimits, open_connections: set["HttpConnection"], stalls: StallMonitor
+        self, server: web.Server, limits: GatewayLimits, table: ConnectionTable["HttpConnection"], stalls: StallMonitor
     ) -> None:
         super().__init__(
             server,
@@ -33,17 +34,17 @@ class HttpConnection(web.RequestHandler):
         )
         self.history = ConnectionHistory(stalls.get_earliest_arrival())
         self._stalls = stalls
-        self._open_connections = open_connections
-        self._max_connections = limits.max_connections
+        self._table = table
         self._write_timeout_s = limits.write_timeout_s
         self._write_timer: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        if len(self._open_connections) < self._max_connections:
-            self._open_connections.add(self)
-        elif self.transport is not None:
-            self.transport.abort()
+        if (evicted := self._table.add_connection(self)) is not None and evicted.transport is not None:
+            evicted.transport.abort()
+
+    def record_request(self, user: str) -> None:
+        self._table.record_request(self, user)
 
     async def finish_response(
         self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
@@ -52,7 +53,11 @@ class HttpConnection(web.RequestHandler):
         if isinstance(resp, web.HTTPExpectationFailed):
             # aiohttp raises this before any middleware runs.
             resp = build_error_response(InvalidInputError("the Expect header allows only 100-continue"), resp.status)
-        return await super().finish_response(request, resp, start_time)
+        result = await super().finish_response(request, resp, start_time)
+        if isinstance(resp, web.Response):
+            # aiohttp keeps the last response of an idle connection.
+            resp.body = None
+        return result
 
     def pause_writing(self) -> None:
         super().pause_writing()
@@ -64,7 +69,7 @@ class HttpConnection(web.RequestHandler):
         super().resume_writing()
 
     def connection_lost(self, exc: BaseException | None) -> None:
-        self._open_connections.discard(self)
+        self._table.remove_connection(self)
         self._cancel_write_timer()
         super().connection_lost(exc)
 

@@ -76,7 +76,8 @@ async def _fetch_testbed(call: Call, version: int | None) -> TestbedSpec:
     """Saving a program of the present version needs no catalog."""
     if version in (None, (layout := call.gateway.backend.layout).testbed_version):
         return layout.public_testbed
-    stored = await call.gateway.backend.call_catalog(GetTestbed(version), TestbedVersion)
+    async with call.hold_slot():
+        stored = await call.gateway.backend.call_catalog(GetTestbed(version), TestbedVersion)
     return stored.declared or stored.testbed
 
 

@@ -24,6 +24,8 @@ logger = logging.getLogger(__name__)
 WRITE_SLICE_BYTES = 128 * 1024
 # A stream starts no further slice after this much of its turn.
 MAX_TURN_S = 0.001
+# A larger response to a read counts toward its user's buffered bytes until it is sent.
+MAX_UNCHARGED_BYTES = 16 * 1024
 # The fields of a program object that may be stored as outputs of the same name.
 COUNTS_FIELDS = ("counts", "point_counts")
 
@@ -58,6 +60,21 @@ async def send_chunks(call: Call, chunks: Chunks, response: web.StreamResponse) 
             raise
         _abort_stream(call, error)
     return response
+
+
+async def send_large_response(call: Call, response: web.StreamResponse) -> web.StreamResponse:
+    """Send a `response` that has a large body in memory, or raise `OverloadedError`. Return any other one unsent."""
+    body = response.body if isinstance(response, web.Response) else None
+    if not isinstance(body, bytes) or len(body) <= MAX_UNCHARGED_BYTES:
+        return response
+    call.hold_quota(call.gateway.buffers, len(body))
+    stream = web.StreamResponse(status=response.status, headers=response.headers)
+    stream.content_length = len(body)
+    await stream.prepare(call.request)
+    # The transport would copy a single write.
+    for offset in range(0, len(body), WRITE_SLICE_BYTES):
+        await stream.write(body[offset : offset + WRITE_SLICE_BYTES])
+    return stream
 
 
 async def read_output(call: Call, program_id: str, name: str) -> Chunks:

@@ -83,9 +83,11 @@ async def list_programs(call: Call) -> web.Response:
     """
     query = decode_query(call.request.query, ListQuery)
     request = ListPrograms(call.owner_filter, query.limit, query.before, query.unfinished)
-    listing = await call.gateway.aggregators.read(ReadListing(request), EncodedListing | None)
-    if listing is None or (listing.missing_shards and not query.partial):
-        listing = await call.gateway.list_shards(call.user, request, query.partial)
+    # While a shard is down, complete listings hold their slots until the timeout.
+    async with call.hold_slot("partial listing" if query.partial else "listing"):
+        listing = await call.gateway.aggregators.read(ReadListing(request), EncodedListing | None)
+        if listing is None or (listing.missing_shards and not query.partial):
+            listing = await call.gateway.list_shards(call.user, request, query.partial)
     return web.Response(body=listing.encode_json(), content_type="application/json")
 
 

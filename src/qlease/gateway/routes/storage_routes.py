@@ -31,7 +31,8 @@ class ArchiveRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 async def list_storage(call: Call) -> web.Response:
     """Return `stored_bytes`, `reserved_bytes` and `max_stored_mib` of the caller, or for an admin of all `users`."""
     users = [call.user] if call.owner_filter else await call.gateway.backend.call_catalog(ListUsers(), list[User])
-    usages = await call.gateway.submitter.storage_quotas.fetch_usages(call.owner_filter)
+    async with call.hold_slot("storage usage"):
+        usages = await call.gateway.submitter.storage_quotas.fetch_usages(call.owner_filter)
     rows = []
     for user in users:
         usage = usages.get(user.name, StorageUsage())

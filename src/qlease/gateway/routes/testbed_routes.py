@@ -36,7 +36,8 @@ async def get_testbed_version(call: Call) -> web.Response:
     if not re.fullmatch("latest|[0-9]{1,9}", name):
         raise NotFoundError(f"testbed version {name[:64]!r} does not exist; a version is a number or `latest`")
     request = GetTestbed(None if name == "latest" else int(name))
-    stored = await call.gateway.backend.call_catalog(request, TestbedVersion)
+    async with call.hold_slot():
+        stored = await call.gateway.backend.call_catalog(request, TestbedVersion)
     return build_json_response({"version": stored.version, "testbed": stored.declared or stored.testbed})
 
 

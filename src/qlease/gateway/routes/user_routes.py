@@ -91,7 +91,8 @@ async def rotate_token(call: Call) -> web.Response:
     with _use_secret_key(call) as key:
         if name == call.user.name:
             # While a shard is down the new token cannot be returned, so the caller must keep the old one.
-            await call.gateway.backend.revoke_credentials(RevokeCredentials(name, 0))
+            async with call.hold_slot("revocation"):
+                await call.gateway.backend.revoke_credentials(RevokeCredentials(name, 0))
         token = derive_request_token(call.request, key, ascii(name))
         user = await _set_token(call, key, hash_token(token))
     return build_json_response(msgspec.structs.asdict(user) | {"token": token})
@@ -137,7 +138,8 @@ async def _change_user(call: Call, request: UpdateUser | SetToken) -> User:
     """Commit `request`, and have the shards reject what was authorized under the user's earlier token or role."""
     gateway, name = call.gateway, call.request.match_info["name"]
     try:
-        user = await gateway.backend.call_catalog(request, User)
+        async with call.hold_slot():
+            user = await gateway.backend.call_catalog(request, User)
     finally:
         gateway.authenticator.invalidate_user(name)
     if isinstance(request, SetToken) or "role" in request.fields:
