@@ -158,7 +158,8 @@ class DecisionQueue:
 
     def _dispatch_programs(self) -> Steps[None]:
         self._reconciler.needs_dispatch = False
-        yield from self._reconciler.dispatcher.dispatch_programs(self._reconciler.read_time_s())
+        read_time_s = self._reconciler.read_time_s
+        yield from self._reconciler.dispatcher.dispatch_programs(read_time_s(), read_time_s)
         self._is_dispatching = False
 
     @contextlib.contextmanager

@@ -41,6 +41,8 @@ _INTERACTIVE_SHARE = 0.02
 _REPLAN_INTERVAL_S = 1.0
 # While no further program can start, the waiting ones are examined only this often, or after a short one has arrived.
 _REVIEW_INTERVAL_S = 0.2
+# A cycle starts no further costly plan after this time, until it has reviewed the other programs.
+_MAX_COSTLY_RUN_S = 0.2
 _BATCH_BLOCKER = Blocker("queue", "another program of the batch is running, and would change this one's noise")
 
 
@@ -153,20 +155,17 @@ class Dispatcher:
         for program in programs[self.capacity.running_limit :]:
             self._suspend_program(program, program.plan, now_s)
 
-    def dispatch_programs(self, now_s: float) -> Steps[None]:
-        """Start every waiting program that can run, or that may preempt others, and free capacity for the deadlines."""
+    def dispatch_programs(self, now_s: float, read_time_s: Callable[[], float] | None = None) -> Steps[None]:
+        """Start every waiting program that can run, or that may preempt others, and free capacity for the deadlines.
+
+        A cycle can plan wide programs for minutes. With `read_time_s`, it reviews the others between two of them.
+        """
         self.advance_time(now_s)
         if is_review := now_s >= self._next_review_at_s:
             self._next_review_at_s = now_s + _REVIEW_INTERVAL_S * self._time_scale
-            self.shares.refresh_accounts()
-            self.reservations.update_reservations()
+            self._refresh_order()
         yield from self._restore_sequences()
-        if (yield from self._run_cycle(now_s, is_review)):
-            # The programs that were passed over may fit beside one that has preempted others.
-            yield from self._run_cycle(now_s, False)
-        while is_review and (competitor := self.deadlines.find_competitor()):
-            self._preempt_program(competitor[0], self.deadlines.describe_conflict(competitor[1]), now_s, False)
-            yield
+        yield from self._run_cycles(now_s, is_review, self._sort_waiting, read_time_s)
 
     def plan_start(self, program: ScheduledProgram) -> Steps[tuple[Plan | None, Blocker | None]]:
         """Return a plan and what keeps it from starting now. The plan is None if the devices in service cannot do.
@@ -207,10 +206,43 @@ class Dispatcher:
         self.shares.validate_state()
         self.reservations.validate_state()
 
-    def _run_cycle(self, now_s: float, is_review: bool) -> Steps[bool]:
-        """Return whether a program has preempted others. Outside a review, only an urgent deadline does."""
-        has_preempted, may_preempt = False, is_review
-        for program in self._sort_waiting():
+    def _refresh_order(self) -> None:
+        self.shares.refresh_accounts()
+        self.reservations.update_reservations()
+
+    def _run_cycles(
+        self,
+        now_s: float,
+        is_review: bool,
+        sort_programs: Callable[[], Iterator[ScheduledProgram]],
+        read_time_s: Callable[[], float] | None = None,
+    ) -> Steps[None]:
+        has_preempted, now_s = yield from self._run_cycle(now_s, is_review, sort_programs(), read_time_s)
+        if has_preempted:
+            # The programs that were passed over may fit beside one that has preempted others.
+            _, now_s = yield from self._run_cycle(now_s, False, sort_programs(), read_time_s)
+        while is_review and (competitor := self.deadlines.find_competitor()):
+            self._preempt_program(competitor[0], self.deadlines.describe_conflict(competitor[1]), now_s, False)
+            yield
+
+    def _run_cycle(
+        self,
+        now_s: float,
+        is_review: bool,
+        programs: Iterator[ScheduledProgram],
+        read_time_s: Callable[[], float] | None,
+    ) -> Steps[tuple[bool, float]]:
+        """Return whether a program has preempted others, and the updated `now_s`.
+
+        Outside a review, only an urgent deadline preempts.
+        """
+        has_preempted, may_preempt, reviewed_at_s = False, is_review, now_s
+        for program in programs:
+            if read_time_s and is_costly_to_plan(program.demand) and read_time_s() >= reviewed_at_s + _MAX_COSTLY_RUN_S:
+                self.advance_time(now_s := read_time_s())
+                self._refresh_order()
+                yield from self._run_cycles(now_s, True, self._sort_cheap_waiting)
+                reviewed_at_s = read_time_s()
             if not program.is_waiting:
                 continue
             if self._is_batch_running(program):
@@ -232,7 +264,20 @@ class Dispatcher:
                 if not (is_started or is_urgent or self.table.is_short(program)):
                     # Later programs have no better claim on the running limit.
                     may_preempt = self.capacity.check_running_count() is None
-        return has_preempted
+        return has_preempted, now_s
+
+    def _sort_cheap_waiting(self) -> Iterator[ScheduledProgram]:
+        """Omit the programs that are costly to plan, except deadlines with a reserved plan that can or must start."""
+
+        def is_cheap(program: ScheduledProgram) -> bool:
+            if not is_costly_to_plan(program.demand):
+                return True
+            plan = self._get_reserved_plan(program)
+            return plan is not None and (
+                self.deadlines.is_urgent(program) or not self._find_blocker(program, plan.footprint)
+            )
+
+        return (program for program in self._sort_waiting() if program.is_waiting and is_cheap(program))
 
     def _sort_waiting(self) -> Iterator[ScheduledProgram]:
         """Return the urgent deadlines, the reservations, the other deadlines, the suspended programs, and the rest."""
