@@ -1,19 +1,26 @@
 """Storage quotas, through the production path of a gateway."""
 
-from types import NoneType
+import asyncio
+import contextlib
+from types import NoneType, SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from qlease.gateway.backend import Backend
+from qlease.gateway.submission.storage_quotas import StorageQuotas
 from qlease.model.errors import OverloadedError
 from qlease.model.program import Submission
 from qlease.model.time_units import SECOND
 from qlease.protocol import ledger_api as api
 from qlease.protocol.catalog_api import UpdateUser, User
-from qlease.protocol.storage_usage import StorageUsage
+from qlease.protocol.storage_usage import PROGRAM_ROW_BYTES, StorageUsage, estimate_disk_bytes
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.gateway import SimulatedGateway
 from tests.archive import harness
 from tests.cluster.harness import CIRCUIT
+from tests.expected_failures import expect_failure
+from tests.scheduler.demands import build_demand
 from tests.verify.harness import build_line_testbed
 
 MIB = 1 << 20
@@ -90,3 +97,36 @@ def test_usage_is_the_size_of_the_rows_and_returns_to_zero(cluster):
     for job in cluster.jobs:
         delete_program(cluster, job)
     assert sum_usage(cluster) == 0
+
+
+@expect_failure("no gateway knows the submissions that are under way at the others", "accepted_count == 1")
+def test_simultaneous_submissions_at_two_gateways_stay_within_the_quota():
+    async def report_no_usage(*arguments):
+        return {}
+
+    async def count_accepted():
+        layout, count = build_layout(build_line_testbed(2), gateway_count=2), 0
+        demand = replace(build_demand(remote_count=1), output_bytes=3 * MIB // 4)
+        compiled = SimpleNamespace(demand=demand, program=SimpleNamespace(select_section=lambda index: []))
+        async with contextlib.AsyncExitStack() as submissions:
+            for _ in range(2):
+                quotas = StorageQuotas(Backend(layout, SimpleNamespace(call=report_no_usage), 10))
+                with contextlib.suppress(OverloadedError):
+                    reservation = quotas.reserve_storage(User("alice", max_stored_mib=1), [compiled])
+                    await submissions.enter_async_context(reservation)
+                    count += 1
+        return count
+
+    accepted_count = asyncio.run(count_accepted())
+    assert accepted_count == 1
+
+
+@expect_failure("the estimate counts neither hops nor the pairs that a cutoff discards", "<= estimated_bytes")
+def test_estimate_covers_the_pairs_that_a_cutoff_discards():
+    cluster = SimulatedCluster(build_layout(build_line_testbed(5), coordinator_count=1))
+    source = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[2];' + "cx q[0], q[1];" * 200
+    job = cluster.submit(Submission(source, partition=(0, 4), pinned=True, shots=0, cutoff_ms=0.8))
+    assert cluster.run_until_done() and job.status.state == "completed"
+    cluster.simulator.run_for(3 * SECOND)
+    estimated_bytes = estimate_disk_bytes([job.program.demand]) + 4 * PROGRAM_ROW_BYTES
+    assert sum_usage(cluster) <= estimated_bytes

@@ -188,3 +188,16 @@ def test_read_does_not_wait_for_an_unrelated_shard_while_the_catalog_is_down(gat
     for _ in range(20):
         gateway.alice.get(path).raise_for_status()
     assert len(timeouts) < 20
+
+
+@expect_failure("a gateway that reaches neither the catalog nor a shard trusts its copy for 30 s", "isinstance(outcome")
+def test_isolated_gateway_refuses_a_revoked_token_after_the_refresh_interval():
+    async def run_scenario(cache):
+        await cache.authenticate_alice()
+        for request_type in (GetCredentials, GetMinCredentialVersions):
+            cache.cluster.fail_requests(request_type, UnavailableError("no route"))
+        cache.cluster.token_hashes["alice"] = None
+        (outcome,) = await asyncio.gather(cache.authenticate_alice(2), return_exceptions=True)
+        assert isinstance(outcome, AuthenticationError | UnavailableError)
+
+    asyncio.run(run_scenario(TokenCache()))
