@@ -13,6 +13,9 @@ Nothing that the growth writes helps, because the rollback removes it. Waiting f
 In one log, every commit of a replica that does not know that member precedes this commit, in index and in time. A replica with a later index or time has therefore forked. It draws a history ID of its own, and the existing
 rules keep it out of elections, backups and forced recoveries until its directory is emptied. The four then prove their log complete.
 
+On real processes this first changed nothing: the later hosts asked the founders' catalog for the map at their start, took its earlier one, and so never started their replicas. A host now keeps a later map
+of the history that the catalog's leader is in. In a deployment of seven, the founders alone answered 404 for a later program, 503 once the others ran, and 200 after their directories were emptied.
+
 | Rejected option | Flaw |
 |---|---|
 | Step down at any request of an unknown member | A member that only missed the growth must vote for one. And both branches reuse the same terms, so a founder that then followed would splice them |
@@ -25,3 +28,4 @@ differs, but can take it for an ordinary leader if the terms agree or a snapshot
 **Cost.** Up to 9 bytes in a vote request, behind the fields that release 0.7.0 reads.
 
 **Tests.** In `tests/raft/test_membership.py`, the founders stop and the group recovers every earlier command; a member that missed the growth still votes; and the time before the contact is an expected failure.
+`tests/cluster/test_map_copies.py` checks the host's map.

@@ -2,6 +2,7 @@
 
 import dataclasses
 import shutil
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -134,3 +135,16 @@ def test_host_that_only_the_map_names_finds_its_nodes(plan, tmp_path, monkeypatc
         store_cached_map(ClusterDirectory(tmp_path), cluster_map)
     host, config = files._find_host_config(plan, source, ClusterDirectory(tmp_path), "added")
     assert "catalog-c2r1" in config.group_nodes_by_host()[host]
+
+
+@pytest.mark.parametrize(("leader_history_id", "expected_version"), [(7, 9), (8, 2)])
+def test_host_keeps_its_map_beside_a_rolled_back_catalog_of_its_history(
+    plan, tmp_path, monkeypatch, leader_history_id, expected_version
+):
+    files.write_deployment(plan, (directory := ClusterDirectory(tmp_path / "plan")).path)
+    store_cached_map(directory, replace(plan.cluster_map, version=9, history_id=7))
+    statuses = {"catalog-c0": SimpleNamespace(has_leader=True, history_id=leader_history_id)}
+    monkeypatch.setattr(files, "query_map", lambda *_: replace(plan.cluster_map, version=2, history_id=7))
+    monkeypatch.setattr(files.ClusterHandle, "query_recovery_statuses", lambda *_: statuses)
+    files._replace_cached_map(directory)
+    assert read_config(directory.cluster_file).cached_map.version == expected_version

@@ -162,10 +162,19 @@ def _update_plan_map(cluster: ClusterHandle) -> None:
 
 
 def _replace_cached_map(directory: ClusterDirectory) -> None:
-    """Start no node from a map of an abandoned history. If the catalog does not answer now, it corrects them later."""
-    if (cluster := ClusterHandle(directory)).config.cached_map is not None:
-        with contextlib.suppress(QleaseError, OSError):
-            store_cached_map(directory, query_map(cluster, START_QUERY_TIMEOUT_S), "any")
+    """Start no node from a map of an abandoned history. If the catalog does not answer now, it corrects them later.
+
+    A catalog with an earlier map of the same history runs on old disks. This host's replicas must start to show that.
+    """
+    if (cached_map := (cluster := ClusterHandle(directory)).config.cached_map) is None:
+        return
+    with contextlib.suppress(QleaseError, OSError):
+        cluster_map = query_map(cluster, START_QUERY_TIMEOUT_S)
+        if cluster_map.version < cached_map.version:
+            statuses = cluster.query_recovery_statuses(cluster_map.list_replica_groups()[0]).values()
+            if any(status.has_leader and status.history_id == cached_map.history_id for status in statuses):
+                return
+        store_cached_map(directory, cluster_map, "any")
 
 
 def _check_majorities_remain(cluster: ClusterHandle, old_host: str) -> list[str]:
