@@ -40,14 +40,64 @@ def test_default_executions_follow_the_detour_around_a_drained_link():
         assert client.submit("CX 0 1\nM 0 1\n", **options).result().executions > 8
 
 
-def test_primitive_runs_programs_in_sequence_if_waits_change_their_noise():
+@pytest.fixture(scope="module")
+def small_cluster():
+    with qlease.LocalCluster("small") as client:
+        yield client
+
+
+def build_delayed_circuit():
     circuit = QuantumCircuit(2)
     circuit.delay(Parameter("duration"), 0, unit="us")
     circuit.cx(0, 1)
     circuit.measure_all()
-    with qlease.LocalCluster("small") as client:
-        for options in ({"partition": [0, 1], "noise": {"t2_ms": 100}}, {"partition": [0, 2]}):
-            sampler = qlease.SamplerV2(qlease.QleaseBackend(client), pinned=True, **options)
-            sampler.run([(circuit, [[10]] * 4)], shots=1).result()
-            programs = sorted(client.list_programs(4), key=lambda program: program.started_at)
-            assert all(later.started_at > earlier.operations_finished_at for earlier, later in pairwise(programs))
+    return circuit
+
+
+def assert_programs_ran_in_sequence(programs):
+    programs = sorted(programs, key=lambda program: program.submitted_at)
+    assert len(programs) == 4
+    assert all(later.submitted_at > earlier.operations_finished_at for earlier, later in pairwise(programs))
+
+
+WAIT_DEPENDENT_OPTIONS = pytest.mark.parametrize(
+    "options",
+    [{"partition": [0, 1], "pinned": True, "noise": {"t2_ms": 100}}, {"partition": [0, 2], "pinned": True}],
+    ids=["relaxation", "hops"],
+)
+
+
+@WAIT_DEPENDENT_OPTIONS
+def test_primitive_runs_programs_in_sequence_if_waits_change_their_noise(small_cluster, options):
+    sampler = qlease.SamplerV2(qlease.QleaseBackend(small_cluster), **options)
+    sampler.run([(build_delayed_circuit(), [[10]] * 4)], shots=1).result()
+    assert_programs_ran_in_sequence(small_cluster.list_programs(4))
+
+
+@WAIT_DEPENDENT_OPTIONS
+@pytest.mark.parametrize("is_polled", [False, True])
+def test_backend_runs_circuits_in_sequence_if_waits_change_their_noise(small_cluster, options, is_polled):
+    circuits = [build_delayed_circuit().assign_parameters([10])] * 4
+    job = qlease.QleaseBackend(small_cluster).run(circuits, shots=1, **options)
+    if is_polled:
+        wait_until(job.done)
+    else:
+        assert len(job.result().results) == 4
+    assert_programs_ran_in_sequence(program.last_status for program in job.programs)
+
+
+@WAIT_DEPENDENT_OPTIONS
+def test_pennylane_runs_tapes_in_sequence_if_waits_change_their_noise(small_cluster, options):
+    qml = pytest.importorskip("pennylane")
+    device = qml.device("qlease.qubit", wires=2, cluster=small_cluster, **options)
+    device.execute([qml.tape.QuantumScript([qml.CNOT([0, 1])], [qml.expval(qml.Z(1))], shots=1)] * 4)
+    assert_programs_ran_in_sequence(program.last_status for program in device.programs)
+
+
+@pytest.mark.parametrize("options", [{"partition": [0, 1]}, {"partition": [0, 2], "executions": 1}])
+def test_backend_does_not_repeat_other_circuits(small_cluster, options):
+    circuits = [build_delayed_circuit().assign_parameters([10])] * 4
+    job = qlease.QleaseBackend(small_cluster).run(circuits, shots=1, pinned=True, **options)
+    programs = job.programs
+    job.result()
+    assert job.programs == programs

@@ -67,6 +67,17 @@ class SubmissionGroup:
             raise QleaseError("the job was cancelled before all of its circuits were submitted")
         return self.handles
 
+    def submit_in_sequence(
+        self, runner: Runner, submissions: Sequence[Submission], admission_timeout_s: float
+    ) -> list[ProgramHandle | BatchHandle]:
+        """Like `submit_all`, but each submission waits until the previous one has completed."""
+        handles: list[ProgramHandle | BatchHandle] = []
+        for submission in submissions:
+            if handles:
+                handles[-1].result()
+            handles += self.submit_all(runner, [submission], admission_timeout_s)
+        return handles
+
     def abort(self) -> list[str]:
         """Cancel everything, after the requests under way are answered. Return why any program may still run."""
         self._stop_event.set()

@@ -17,6 +17,7 @@ from pennylane.tape import QuantumScript
 from pennylane.wires import Wires
 
 from qlease.client.handles import ProgramHandle, Runner
+from qlease.client.interference import Interference, has_stored_pairs, predict_interference
 from qlease.client.libraries.conversion import convert_library_errors, expand_counts
 from qlease.client.libraries.pennylane_export import DEFERRAL_ADVICE, export_operations
 from qlease.client.libraries.pennylane_measurements import compute_result, list_basis_rotations, split_measurements
@@ -82,7 +83,7 @@ class QleaseDevice(Device):  # type: ignore[misc]
         return pipeline
 
     def execute(self, circuits: Sequence[QuantumScript], execution_config: ExecutionConfig | None = None) -> Any:
-        """Run the tapes side by side. An error or an interrupt cancels them all."""
+        """Run the tapes side by side, unless that changes their noise. An error or an interrupt cancels them all."""
         submissions = [
             build_submission(
                 msgspec.structs.replace(self._template, source=self._export_tape(tape)),
@@ -91,9 +92,13 @@ class QleaseDevice(Device):  # type: ignore[misc]
             )
             for tape in circuits
         ]
-        group = SubmissionGroup()
+        client, group = self._backend.get_client(), SubmissionGroup()
+        interference = predict_interference(client, submissions)
         try:
-            handles = group.submit_all(self._backend.get_client(), submissions, self._admission_timeout_s)
+            submit_all = group.submit_in_sequence if interference is Interference.ALWAYS else group.submit_all
+            handles = submit_all(client, submissions, self._admission_timeout_s)
+            if interference is Interference.IF_PAIRS_ARE_STORED and has_stored_pairs(item.result() for item in handles):
+                handles = group.submit_in_sequence(client, submissions, self._admission_timeout_s)
             self.programs = [handle for handle in handles if isinstance(handle, ProgramHandle)]
             return tuple(map(self._build_result, circuits, self.programs))
         except BaseException:

@@ -4,6 +4,7 @@ import copy
 import os
 import threading
 from collections.abc import Sequence
+from functools import partial
 from typing import Any, Self
 
 import msgspec
@@ -13,9 +14,10 @@ from qiskit.transpiler import Target
 from qiskit.transpiler.preset_passmanagers.plugin import list_stage_plugins
 
 from qlease.client.client import Client
-from qlease.client.handles import BatchHandle, ProgramHandle, Runner
+from qlease.client.handles import Runner
 from qlease.client.http import protocol
-from qlease.client.qiskit.job import QleaseJob
+from qlease.client.interference import Interference, predict_interference
+from qlease.client.qiskit.job import QleaseJob, SubmittedRequests
 from qlease.client.qiskit.matrices import MATRIX_WRAPPER_TYPES
 from qlease.client.qiskit.result import ResultFormat
 from qlease.client.qiskit.source import build_target
@@ -141,6 +143,7 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
     def run(self, run_input: QuantumCircuit | Sequence[QuantumCircuit], **options: Any) -> QleaseJob:
         """Submit each circuit, with its `parameter_binds` as one batch, and return once all are accepted.
 
+        Circuits that would change each other's noise run in sequence, so all but the last may have completed by then.
         A refusal for overload is retried for up to `admission_timeout_s`. If a circuit is refused, the others are
         cancelled and its error is raised. Experiment `i` is sampled with the seed `seed_simulator + i`.
         """
@@ -174,19 +177,24 @@ class QleaseBackend(BackendV2):  # type: ignore[misc]
                 point_count = submission.point_count or 1
                 requests.append(SweepRequest([index] * point_count, build_submission(submission, seed=seed, **fields)))
                 seed = None if seed is None else int(seed) + point_count
-        is_joined = group is not None and not is_sequential and len(requests) > CIRCUITS_PER_BATCH
-        if is_joined and admits_batches(self.get_client()):
-            requests = join_requests(requests)
-        group, submissions = group or SubmissionGroup(), [item.submission for item in requests]
-        try:
-            handles: list[ProgramHandle | BatchHandle] = []
-            for selected in [[item] for item in submissions] if is_sequential else [submissions]:
-                if handles:
-                    handles[-1].result()
-                handles += group.submit_all(self.get_client(), selected, options["admission_timeout_s"])
-        except BaseException as error:
-            for failure in group.abort():
-                error.add_note(failure)
-            raise
+        client, is_primitive, group = self.get_client(), group is not None, group or SubmissionGroup()
+
+        def submit(requests: list[SweepRequest], is_sequential: bool) -> SubmittedRequests:
+            submit_all = group.submit_in_sequence if is_sequential else group.submit_all
+            try:
+                handles = submit_all(client, [item.submission for item in requests], options["admission_timeout_s"])
+            except BaseException as error:
+                for failure in group.abort():
+                    error.add_note(failure)
+                raise
+            return SubmittedRequests(requests, handles)
+
         formats = [ResultFormat(sweep.circuit, sweep.shots, options["memory"]) for sweep in sweeps]
-        return QleaseJob(self, requests, handles, formats)
+        submissions = [item.submission for item in requests]
+        interference = Interference.ALWAYS if is_sequential else predict_interference(client, submissions)
+        if interference is Interference.ALWAYS:
+            return QleaseJob(self, submit(requests, True), formats, group)
+        is_joined = is_primitive and len(requests) > CIRCUITS_PER_BATCH and admits_batches(client)
+        submitted = submit(join_requests(requests) if is_joined else requests, False)
+        repeat = partial(submit, requests, True) if interference is Interference.IF_PAIRS_ARE_STORED else None
+        return QleaseJob(self, submitted, formats, group, repeat)

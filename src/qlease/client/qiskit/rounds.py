@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from qlease.client.client import Client
+from qlease.client.interference import has_variable_noise
 from qlease.client.qiskit.backend import QleaseBackend
 from qlease.client.qiskit.sweeps import CircuitSweep, SweepCounts
 from qlease.client.submission_group import SubmissionGroup
@@ -42,26 +42,14 @@ class RoundRunner:
         self.has_rounds = (
             options["deadline_s"] is None
             and (self.executions is None or self.executions > 1)
-            and bool(spec.t1_ms or spec.t2_ms or spec.processor_overrides or spec.link_overrides)
+            and has_variable_noise(spec)
         )
         # Whether one more one-qubit gate, and the wait before it, leave the counts as they are.
         self.has_exact_gates = not (spec.t1_ms or spec.t2_ms or spec.processor_overrides or spec.one_qubit_gate_error)
 
     def run_together(self, sweeps: Sequence[CircuitSweep]) -> list[SweepCounts]:
-        """Run all shots of each of `sweeps` in one round, side by side unless that changes their noise.
-
-        Only a run shows whether the scheduler gives several hops or purification, and then it is repeated in sequence.
-        """
-        job = self._backend.run_sweeps(sweeps, self._group, **self._options)
-        all_counts, options = job.collect_counts(), self._options
-        is_default = not options["ideal"] and self.executions is None and options["deadline_s"] is None
-        programs = (program for counts in all_counts for program in counts.programs)
-        has_stored_pairs = any(item.consumed_pair_count > item.remote_operation_count for item in programs)
-        # A virtual cluster runs each submission alone.
-        is_shared = job.submission_count > 1 and isinstance(self._backend.get_client(), Client)
-        if is_default and has_stored_pairs and is_shared:
-            return self._backend.run_sweeps(sweeps, self._group, is_sequential=True, **options).collect_counts()
-        return all_counts
+        """Run all shots of each of `sweeps` in one round, side by side unless that changes their noise."""
+        return self._backend.run_sweeps(sweeps, self._group, **self._options).collect_counts()
 
     def divide_shots(self, shots: int) -> list[Round]:
         """Return the rounds that together have `shots`, and the job's `executions` if those are explicit."""
