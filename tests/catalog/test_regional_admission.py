@@ -2,9 +2,11 @@
 
 from collections import Counter
 from functools import partial
+from itertools import pairwise
 from types import NoneType
 
 import pytest
+from msgspec.structs import replace
 
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.errors import AuthenticationError, OverloadedError, ProgramRefusedError
@@ -141,6 +143,17 @@ def test_queue_of_one_region_is_shared_with_the_idle_ones():
     jobs = [cluster.submit(program, "ada") for _ in range(9)]
     assert cluster.simulator.wait_until(lambda: all(job.is_done for job in jobs), 8 * SECOND)
     assert {min(job.status.processors) // 3 for job in jobs} >= {1, 2}
+
+
+def test_sequential_batch_is_not_shared_with_idle_regions():
+    cluster = RegionalCluster(3)
+    program = compile_submission(build_program((0, 1), 0.5, 1, pinned=False), cluster.testbed)
+    program = replace(program, demand=replace(program.demand, sequential_batch_id=derive_program_id("ada", "batch")))
+    jobs = [cluster.submit(program, "ada") for _ in range(8)]
+    cluster.finish_programs()
+    statuses = sorted((job.status for job in jobs), key=lambda status: status.started_at)
+    assert all(later.started_at >= earlier.operations_finished_at for earlier, later in pairwise(statuses))
+    assert len({status.processors for status in statuses}) == 1
 
 
 def test_unpinned_programs_leave_a_region_that_is_drained():

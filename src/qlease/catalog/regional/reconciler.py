@@ -165,6 +165,7 @@ class RegionalReconciler(ProgramReconciler):
             program
             for program in self.table.list_waiting()
             if program.demand.pinned_processors is None and program.demand.deadline_s is None
+            if not program.demand.sequential_batch_id
             if program.admitted_at_s < max_time_s and program.acknowledged_count is not None
             if not (program.has_started or self._proposed[program.id].revision or program in self._departed)
             if program.plan is None or not program.plan.footprint.spans_regions
