@@ -10,6 +10,7 @@ import msgspec
 
 from qlease.model.program import ProgramStatus
 from qlease.model.results import OperationResult
+from qlease.model.settings import Settings
 
 # Responses besides (status, JSON value): never answer, or close the connection without an answer.
 PAUSE = "pause"
@@ -80,6 +81,8 @@ class StubGateway:
             return PAUSE if self.is_paused else (200, self.cluster_status)
         if request.path == "/v1/testbed" and self.testbed is not None:
             return 200, self.testbed
+        if request.path == "/v1/configuration" and self.testbed is not None:
+            return 200, {"version": "0", "testbed": self.testbed, "settings": Settings()}
         if request.path == "/v1/me" and self.user_name is not None:
             return 200, {"name": self.user_name}
         self.requests.append(request)

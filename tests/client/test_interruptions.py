@@ -167,6 +167,7 @@ def test_refusal_stops_the_circuits_that_wait_for_admission(start_gateway):
         return respond_with_quota(request)
 
     gateway, started_at = start_gateway(respond), time.monotonic()
+    gateway.testbed = qlease.TestbedSpec()
     with connect(gateway, attempt_timeout_s=30) as client, pytest.raises(qlease.ProgramRefusedError) as caught:
         circuits = map(build_circuit, ["waiting", "refused", "accepted"])
         qlease.QleaseBackend(client, admission_timeout_s=60).run(circuits)
