@@ -4,13 +4,21 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.scheduler.reservations.program import ScheduledProgram
+from tests.expected_failures import expect_failure
 from tests.scheduler.demands import build_demand, list_complete_edges
 from tests.scheduler.steps import run_steps
 from tests.scheduler.test_admission import BELL, Scheduler
 
+WIDE = build_demand(list_complete_edges(12))
+WAITS_FOR_CYCLE = expect_failure("a wide program waits for the cycle in progress", "<= planned_count + 1")
 
-@pytest.mark.parametrize("deadline_s", [None, 100.0])
-def test_batch_starts_after_at_most_one_further_wide_plan(deadline_s):
+
+@pytest.mark.parametrize(
+    "demand",
+    [BELL, replace(BELL, deadline_s=100.0), pytest.param(WIDE, marks=WAITS_FOR_CYCLE)],
+    ids=["narrow", "deadline", "wide"],
+)
+def test_batch_starts_after_at_most_one_further_wide_plan(demand):
     scheduler = Scheduler()
 
     def admit_batch(user, demand, count):
@@ -21,11 +29,11 @@ def test_batch_starts_after_at_most_one_further_wide_plan(deadline_s):
     def count_planned():
         return sum(program.plan is not None for program in wide_programs)
 
-    wide_programs = admit_batch("alice", build_demand(list_complete_edges(12)), 8)
+    wide_programs = admit_batch("alice", WIDE, 8)
     cycle = scheduler.dispatcher.dispatch_programs(scheduler.time_s, lambda: scheduler.time_s)
     next(cycle)
     planned_count = count_planned()
-    programs = admit_batch("bob", replace(BELL, deadline_s=deadline_s), 4)
+    programs = admit_batch("bob", demand, 4)
     assert planned_count < 4 and not programs[1].is_running
     scheduler.time_s += 0.5
     for _ in cycle:
