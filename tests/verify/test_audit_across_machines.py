@@ -25,6 +25,7 @@ from qlease.verify.audit.directory_audit import audit_cluster
 from qlease.verify.audit.lines import decode_trace
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
+from tests.purification.harness import build_line, build_submission, run_submission, start_cluster
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, write_data_directory
 
 
@@ -105,6 +106,22 @@ def test_understated_age_is_caught_when_no_herald_comes_from_the_worker_of_an_en
             record.clock_ns += 3 * MILLISECOND * isinstance(record, CorrectionTrace)
         write_trace(path, records)
     assert audit_cluster(directory.path).violation_counts.get("P2") == job.status.remote_operation_count > 0
+
+
+@pytest.mark.parametrize("ends", [(0, 1), (0, 2)])
+def test_age_of_a_sacrificed_pair_is_checked_without_a_shared_clock(tmp_path, ends):
+    cluster = start_cluster(build_line(2), worker_count=None, trace=True)
+    job = run_submission(cluster, build_submission(ends, 1, 40, purification_rounds=2))
+    assert SimulatedAuditor(cluster).audit_after_recovery().is_clean
+    directory = write_data_directory(cluster, tmp_path)
+    write_config(replace(read_config(directory.cluster_file), is_local=False), directory.cluster_file)
+    assert audit_cluster(directory.path).violations == []
+    sacrificed_ids = {result.pairs[-1] for result in cluster.read_results(job)}
+    path, records = read_trace(directory, "worker-0")
+    for record in records:
+        record.clock_ns -= 42 * MILLISECOND * (record.pair_id in sacrificed_ids)
+    write_trace(path, records)
+    assert audit_cluster(directory.path).violation_counts.get("P2") == len(sacrificed_ids) == 40
 
 
 def test_skew_of_network_time_causes_no_violation(tmp_path):

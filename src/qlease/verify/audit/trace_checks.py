@@ -84,9 +84,10 @@ class TraceChecker:
         for (pair_id, _), use in (*self._measurements.items(), *self._corrections.items()):
             if herald := self._heralds.get(pair_id):
                 yield herald, use
-        for _, halves in self._list_result_halves():
+        for result, halves in self._list_result_halves():
             ends = (halves[0], halves[-1])
-            route_events = [self._heralds.get(pair_id) for pair_id, _ in halves[::2]]
+            # These include the sacrificed pairs of purification, whose ages `_check_result` also bounds.
+            route_events = [self._heralds.get(pair_id) for pair_id in result.pairs or ()]
             route_events += map(self._measurements.get, halves[1:-1])
             end_measurements = [self._measurements.get(end) for end in ends]
             corrections = [self._corrections.get(end) for end in ends]
