@@ -1,6 +1,7 @@
 # A program that started during another's delay waited as long as that delay had run
 
 Found by a model, with seed 10,000,000,104 of the [combinations of fields](../submission-combinations.md), and then on real processes. Release 0.7.0 has it too.
+Another model met it independently, when a new test of a deadline beside long delays failed by 0.9 s.
 
 ## How it showed
 
@@ -14,8 +15,8 @@ The new program's first task was therefore due 5 s in the past. The controller t
 
 ## Fix
 
-A kernel without tasks moves to the input's time, or to its next event if that is earlier.
+A kernel without tasks moves to the input's time, or to its next event if that is earlier. A controller also skips the idle time before it stops a run, which adds tasks too.
 
 ## Test
 
-`tests/verify/test_arrivals_during_delays.py`. The fix costs one look at the event queue for each lease.
+`tests/verify/test_arrivals_during_delays.py` and `tests/devices/test_idle_kernel.py`. The fix costs one look at the event queue for each lease.

@@ -121,7 +121,8 @@ class Controller(Generic[SchedulerT]):
         self._waiting.pop(run, None)
         self._unleased_runs.pop(run, None)
         self._started.discard(run)
-        self._skip_idle_time()
+        # The tasks of a stop are due at the kernel's time. If that were long ago, the next turn would pause as long.
+        self.scheduler.skip_idle_time(min(self._events.real_ns + self._pacing.pause_lead_ns, self._get_limit_ns()))
         self.scheduler.stop_run(run)
 
     def handle_restart(self, worker: int) -> None:
@@ -162,9 +163,7 @@ class Controller(Generic[SchedulerT]):
 
     def _run_turn(self) -> None:
         host, events = self._host, self._events
-        if self._loads:
-            self._skip_idle_time()
-            self._loads.run_steps()
+        self._loads.run_steps()
         if self._get_turn_due_ns() > events.real_ns:
             return
         for session in host.sessions.values():
@@ -190,13 +189,6 @@ class Controller(Generic[SchedulerT]):
         self._send_schedule(schedule)
         for number in self.scheduler.take_faulted_runs():
             host.fault_run(host.runs[number], "attempt_limit")
-
-    def _skip_idle_time(self) -> None:
-        """Call this before an input. Its tasks are due at the kernel's time, which is that of the last event.
-
-        After a long time without events, the next turn would otherwise pause every run for as long.
-        """
-        self.scheduler.skip_idle_time(min(self._events.real_ns + self._pacing.pause_lead_ns, self._get_limit_ns()))
 
     def _get_turn_due_ns(self) -> int:
         """Return when the horizon is one tick beyond the next event, and beyond the waits for the backlog."""
