@@ -5,6 +5,7 @@ import re
 from random import Random
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from qlease.model.errors import OverloadedError, ProgramRefusedError
@@ -128,6 +129,17 @@ def test_idle_testbed_admits_the_deadline_that_a_refusal_names(program_count, re
     scheduler = Scheduler(replace(FULL, success_probability=0.005))
     demand = build_demand(remote_count=remote_count, depth=remote_count, qubit_count=1, pinned=(0, 3))
     admit_with_named_deadline(scheduler, [demand] * program_count)
+
+
+@pytest.mark.parametrize("batch_id", [UNSET, "1"])
+@pytest.mark.parametrize("step", [1, -1])
+def test_first_refusal_of_a_batch_names_a_deadline_that_is_admitted(batch_id, step):
+    scheduler, counts = Scheduler(SMALL), range(50, 650, 50)[::step]
+    demands = [replace(build_demand(remote_count=n, depth=n), sequential_batch_id=batch_id) for n in counts]
+    with pytest.raises(ProgramRefusedError) as refusal:
+        admit_demands(scheduler, "ada", set_deadline(0.01, *demands))
+    deadline_s = float(re.search(r"needs? ([0-9.]+) s", refusal.value.message)[1])
+    admit_demands(scheduler, "ada", set_deadline(deadline_s, *demands))
 
 
 def list_similar_demands(count):

@@ -169,17 +169,29 @@ class Admission:
         """
         dispatcher, batches, network = self._dispatcher, self._dispatcher.batches, self._complete_network
         idle_plans: SequencePlans = {}
-        for program in _select_distinct(programs, lambda demand: demand):
+        for program in (distinct_programs := _select_distinct(programs, lambda demand: demand)):
             if idle_plans:
                 yield
             with _name_program(programs, program):
                 plan = idle_plans[program.demand] = yield from self._plan_on_idle_testbed(program.demand)
-                self._deadlines.check_idle_program(program, plan.footprint, deadline_s)
         if len(programs) == 1:
+            self._deadlines.check_idle_program(programs[0], plan.footprint, deadline_s)
             return []
+        late_program, refusal = programs[0], None
+        for program in distinct_programs:
+            try:
+                self._deadlines.check_idle_program(program, idle_plans[program.demand].footprint, deadline_s)
+            except ProgramRefusedError as error:
+                late_program, refusal = program, error
+                break
+            yield
         sequences = yield from batches.plan_sequences(network, programs, network.data_qubits, idle_plans=idle_plans)
         sequences[:1] = [idle_plans | next(iter(sequences), {})]
-        self._deadlines.check_idle_batch(batches.build_sequences(programs, sequences, Load(network)), deadline_s)
+        with _name_program(programs, late_program):
+            # Only the batch's refusal names a deadline that suffices for all programs.
+            self._deadlines.check_idle_batch(batches.build_sequences(programs, sequences, Load(network)), deadline_s)
+            if refusal is not None:
+                raise refusal
         if not self._table.programs and dispatcher.network.is_complete and not dispatcher.avoided_processors:
             return sequences
         sequences = (yield from dispatcher.plan_batch(programs)) or [{}]
