@@ -3,6 +3,7 @@
 import json
 import re
 from itertools import pairwise
+from types import NoneType
 from unittest import mock
 
 import msgspec
@@ -24,11 +25,12 @@ from qlease.model.repetition import extract_repetition
 from qlease.model.settings import Settings
 from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride, ProcessorOverride, Testbed, TestbedSpec
 from qlease.model.time_units import SECOND
-from qlease.protocol.catalog_api import EstimateProgram, ExcludedDevices
+from qlease.protocol.catalog_api import EstimateProgram, ExcludedDevices, SetDrained
 from qlease.protocol.estimates import AdmissionEstimate
 from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.workloads.profiles import profile_submission
+from tests.expected_failures import expect_failure
 
 HEADER = 'OPENQASM 3; include "stdgates.inc"; qubit[2] q; bit[2] c;'
 BELL = f"{HEADER} h q[0]; cx q[0], q[1]; c = measure q;"
@@ -239,6 +241,42 @@ def test_executions_follow_the_placement_policy():
     context = CompileContext(Settings(placement=f"{__name__}:EndsPolicy"))
     with mock.patch(f"{__name__}.EndsPolicy", EndsPolicy, create=True):
         assert compile_submission(Submission(BELL), Testbed(RING), context).executions > 20
+
+
+def compile_with_alternating_policy(period):
+    """Return a Bell circuit under a policy that separates its parts by two hops at the last of each `period` calls."""
+
+    class AlternatingPolicy(PlacementPolicy):
+        call_count = 0
+
+        def choose_processors(self, request):
+            self.call_count += 1
+            return [0, 1 if self.call_count % period else 2]
+
+    context = CompileContext(Settings(placement=f"{__name__}:AlternatingPolicy{period}"))
+    with mock.patch(f"{__name__}.AlternatingPolicy{period}", AlternatingPolicy, create=True):
+        return compile_submission(Submission(BELL), Testbed(RING), context)
+
+
+def test_executions_follow_a_placement_policy_with_state():
+    assert compile_with_alternating_policy(5).executions > 20
+
+
+@expect_failure("the compiler samples a custom policy's placements, and misses a rare one", "assert program.executions")
+def test_executions_follow_a_rare_placement_of_a_policy():
+    program = compile_with_alternating_policy(100)
+    assert program.executions > 20
+
+
+@expect_failure("the default executions are chosen at submission", "assert job.status.executions")
+def test_executions_follow_a_link_that_is_drained_after_the_compilation():
+    cluster, submission = start_simulation(RING, None, 1), Submission(BELL, partition=(0, 1), pinned=True)
+    program = compile_submission(submission, cluster.testbed)
+    cluster.call(cluster.groups[0], SetDrained(True, link=(0, 1)), NoneType)
+    job = cluster.submit(program)
+    assert cluster.run_until_done()
+    assert job.status.consumed_pair_count == 3 * job.status.remote_operation_count
+    assert job.status.executions > 20
 
 
 def test_program_without_a_route_in_service_gets_the_executions_of_all_devices():

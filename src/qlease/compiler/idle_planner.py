@@ -14,12 +14,14 @@ from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import IntArray, Network
 from qlease.scheduler.performance.route_model import Route, RouteModel
 from qlease.scheduler.placement.affinity import ShardAffinity
-from qlease.scheduler.placement.planner import is_costly_to_plan, load_policy, plan_program
+from qlease.scheduler.placement.planner import BUILT_IN_POLICIES, is_costly_to_plan, load_policy, plan_program
 from qlease.scheduler.placement.region import MAX_FULL_SEARCH_SIZE
 from qlease.scheduler.policy import PlacementPolicy
 
 # On a large testbed a program's ID selects its neighborhood, so it is planned in this many evenly spaced ones.
 _NEIGHBORHOOD_COUNT = 4
+# A custom policy may be random or have state, so this many of its placements are planned.
+_CUSTOM_PLACEMENT_COUNT = 16
 
 
 class IdlePlanner:
@@ -32,12 +34,19 @@ class IdlePlanner:
     def find_routes(self, demand: Demand) -> IdleRoutes:
         """Return the routes of `demand`, which has one execution and an edge."""
         for network, affinities in self._networks:
-            count = 1 if demand.pinned_processors is not None or is_costly_to_plan(demand) else len(affinities)
+            selected = itertools.islice(itertools.cycle(affinities), self._count_placements(demand, len(affinities)))
             with contextlib.suppress(ProgramRefusedError):
-                edges = [edge for item in affinities[:count] for edge in self._plan_routes(network, demand, item)]
+                edges = [edge for item in selected for edge in self._plan_routes(network, demand, item)]
                 swapping, routes = network.model.choose_swapping(demand), dict.fromkeys(itertools.chain(*edges))
                 return IdleRoutes(tuple(edges), tuple(network.model.get_profile(route, swapping) for route in routes))
         return IdleRoutes()
+
+    def _count_placements(self, demand: Demand, neighborhood_count: int) -> int:
+        if is_costly_to_plan(demand):
+            return 1
+        if self.context.settings.placement not in BUILT_IN_POLICIES:
+            return _CUSTOM_PLACEMENT_COUNT
+        return neighborhood_count if demand.pinned_processors is None else 1
 
     @functools.cached_property
     def _networks(self) -> list[tuple[Network, list[IntArray | None]]]:
