@@ -77,7 +77,7 @@ def test_counts_are_absent_if_no_method_fits(monkeypatch):
     assert outputs.reduction[0] == 0 and "too large to sample" in outputs.reduction[1]
 
 
-def test_a_batch_completes_without_counts_if_no_method_fits_one_program(monkeypatch):
+def test_a_batch_completes_without_the_counts_of_a_program_that_no_method_fits(monkeypatch):
     def sample_points(job, *accumulators):
         with monkeypatch.context() as patch:
             if job.circuit.points.first:
@@ -91,7 +91,8 @@ def test_a_batch_completes_without_counts_if_no_method_fits_one_program(monkeypa
     job = VirtualCluster(TestbedSpec()).submit_batch(source, {"theta": [0.1, 0.2, 0.3, 0.4]}, shots=10)
     status, record = job.result(), job.fetch_record()
     first, *others = status.programs
-    assert status.counts is None and first.sampling_note is None and others
+    assert [sum(counts.values()) for counts in status.counts] == [10, 0, 0, 0]
+    assert first.sampling_note is None and others
     assert all(program.shots == 0 and "too large to sample" in program.sampling_note for program in others)
     assert record.counts["count"].sum() == 10 * first.points.count
 

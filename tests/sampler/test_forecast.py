@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from qlease.compiler.pipeline import _compile_point, compile_submission
+from qlease.compiler.context import DEFAULT_CONTEXT
+from qlease.compiler.pipeline import _compile_point, _select_target, compile_submission
 from qlease.model import testbed as testbeds
 from qlease.model.circuit import Gate
 from qlease.model.program import Submission
@@ -45,7 +46,8 @@ def test_operation_waits_for_its_qubits_and_measured_bits_only():
 )
 def test_qubit_that_finishes_an_execution_early_waits_in_the_next(gate, options):
     source = f"{QASM3} qubit q; qubit a; {gate} q; cx q, a; delay[100ms] a; bit c = measure a;"
-    program = _compile_point(Submission(source, processor_count=1, **options), TESTBED, "frame")
+    submission = Submission(source, processor_count=1, **options)
+    program = _compile_point(submission, _select_target(submission, TESTBED, DEFAULT_CONTEXT))
     end_times_ms = np.frombuffer(forecast_job(program, TESTBED).executed_times_ns, np.int64) / MILLISECOND
     assert end_times_ms == pytest.approx([0, 100, 200, 200], abs=2)
 

@@ -27,7 +27,8 @@ def test_late_computation_of_an_offered_herald_changes_no_age(age_ms):
         build_event(0, HeraldTrace, 150, 83, "b", 0, False),
         build_event(1, MeasurementTrace, 150 + age_ms, 50, "b", 1, 0, is_offered=True),
     )
-    checker = TraceChecker(SimpleNamespace(pairs=[], iterate_remote_results=list), SimpleNamespace(testbed=None))
+    context = SimpleNamespace(testbed=SimpleNamespace(links=[]), later_testbeds=())
+    checker = TraceChecker(SimpleNamespace(pairs=[], iterate_remote_results=list), context)
     assert not list(checker._index_events([*ordinary, *offered]))
     bounds = checker._build_clock_bounds()
     for events in (ordinary, offered):
