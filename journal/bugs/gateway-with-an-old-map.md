@@ -16,7 +16,7 @@ Only the leader's probes carried the map. Requests reach the leader through any 
 A gateway asks for the map with each refresh of its credentials, at most 1 s apart while it serves. A testbed update that finds a gateway silent waits 2 s for that.
 Refusing old versions in the shards was the alternative. It would also refuse each program that was being compiled during the update.
 
-A gateway that reaches a regional scheduler but no catalog replica still uses its map for the 30 s for which it trusts its credentials.
+A gateway without any catalog replica [needed a second fix](cut-off-gateway-compiled-for-an-old-testbed.md).
 
 ## Test
 

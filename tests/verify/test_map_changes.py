@@ -29,6 +29,8 @@ from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.gateway import SimulatedGateway
 from qlease.verify.simulation.map_changes import SimulatedOperator, list_testbed_fields
 from qlease.verify.simulation.scenario import FIRST_MAP_CHANGE_SEED, run_seed
+from tests.catalog.regions import RegionalCluster, build_program
+from tests.expected_failures import expect_failure
 from tests.verify.harness import (
     assert_no_violation,
     build_line_testbed,
@@ -390,3 +392,25 @@ def test_testbed_update_waits_for_a_program_that_is_pinned_to_a_removed_processo
     heal_partition()
     assert cluster.run_until_done(120 * SECOND) and job.status.state == "completed"
     assert cluster.simulator.wait_until(lambda: cluster.layout.testbed_version == 2, TIMEOUT_NS)
+
+
+@pytest.mark.parametrize("cut_duration_s", [2, 15])
+def test_gateway_that_reaches_only_a_scheduler_does_not_compile_for_an_old_testbed(cut_duration_s):
+    cluster = RegionalCluster(create_gateway=SimulatedGateway, layout_fields={"gateway_count": 2})
+    cluster.client.gateways = cut_gateways = ["gateway-1-c0"]
+    cluster.submit(build_program((0, 1)))
+    cluster.finish_programs()
+    heal_partition = cluster.simulator.partition_network(cut_gateways, cluster.groups[0])
+    cluster.client.gateways = ["gateway-0-c0"]
+    change_layout(cluster, **list_testbed_fields(cluster.layout, replace(cluster.layout.testbed, readout_error=0.4)))
+    cluster.client.gateways = cut_gateways
+    job = cluster.submit(build_program((0, 1)))
+    cluster.run_for(cut_duration_s)
+    heal_partition()
+    cluster.finish_programs()
+    assert job.status.testbed_version == 2
+
+
+@expect_failure("a worker loses 30% of its packets while a coordinator restarts", "violations == []")
+def test_pairs_of_a_lossy_worker_are_final_in_time_while_a_host_of_an_abandoned_history_returns():
+    assert run_seed(300_000_004).report.violations == []

@@ -102,6 +102,12 @@ class Authenticator:
             await asyncio.shield(self._refresh.task)
         return await asyncio.shield(self._start_refresh().task)
 
+    async def wait_for_recent_map(self) -> None:
+        """Return once the map is at most `token_refresh_s` old, or raise `UnavailableError`. It has no grace period."""
+        min_verified_at = self._read_clock() - self._limits.token_refresh_s
+        while self.refresh_map is not None and self._verified_at < min_verified_at:
+            await asyncio.shield(self._start_refresh().task)
+
     def invalidate_user(self, name: str) -> None:
         """Apply a change of `name`'s token or role on this gateway at once."""
         users = {token_hash: user for token_hash, user in self._credentials.users.items() if user.name != name}

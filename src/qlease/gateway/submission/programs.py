@@ -171,7 +171,10 @@ class Submitter:
             status = None
             if attempt.request.may_be_retry:
                 status, attempt = await asyncio.gather(self.find_program(attempt), self._acknowledge_refusal(attempt))
-            return status or await accept(attempt)
+            if status:
+                return status
+            attempt = attempt._replace(request=attempt.request._replace(layout=await self._fetch_recent_layout()))
+            return await accept(attempt)
         # A compilation can exceed its time limit on this gateway and succeed on another.
         except (ProgramRefusedError, LimitExceededError) as error:
             if isinstance(error, OverloadedError):
@@ -196,6 +199,11 @@ class Submitter:
             )
             return msgspec.msgpack.decode(await self._run_compiler(payload), type=list[CompileResponse])
 
+    async def _fetch_recent_layout(self) -> Layout:
+        """Return a layout with the testbed of every acknowledged update, which waits for older maps to expire."""
+        await self._authenticator.wait_for_recent_map()
+        return self._backend.layout
+
     async def _encode_request(
         self,
         body: bytes,
@@ -205,7 +213,7 @@ class Submitter:
         is_count_exact: bool = False,
         batch_id: str = "",
     ) -> bytes:
-        layout = layout or self._backend.layout
+        layout = layout or await self._fetch_recent_layout()
         encode = partial(
             encode_compile_request,
             body,
