@@ -1,13 +1,20 @@
 """When the replicas of a dead host move to a spare host, and when they stay."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
+from qlease.cluster import changes
+from qlease.cluster.deployment.hosts import _update_plan
 from qlease.cluster.deployment.inventory import Host
-from qlease.cluster.deployment.placement import allocate_address, place_new_nodes
+from qlease.cluster.deployment.placement import add_spare_hosts, allocate_address, place_new_nodes, vacate_host
 from qlease.cluster.deployment.planner import plan_deployment
 from qlease.cluster.deployment.repair import plan_repair
+from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.launcher import ClusterOptions
+from qlease.model.errors import ConflictError
+from qlease.protocol.catalog_api import MapProgress
 from qlease.protocol.cluster_map import MapChange
 from qlease.protocol.layout import get_coordinator, get_group_name
 from qlease.protocol.quorum import MembershipStatus
@@ -108,3 +115,29 @@ def test_change_that_waits_for_new_nodes_on_a_dead_host_gets_them_on_the_spare()
     repaired = plan_after(starting, {"host-2": 300})
     assert {"catalog-c2r1", "ledger-1-c2r1", "ledger-2-c2"} <= list_nodes(repaired, "idle-0")
     assert not any("catalog-c2" in layout.list_replicas() for layout in repaired.list_layouts())
+
+
+def test_dead_host_is_removed_once_its_plain_spare_has_joined_its_failure_domain():
+    repaired = replace(plan_after(build_map(None), {"host-2": 300}), outgoing_replicas=())
+    with pytest.raises(ConflictError, match="add-host idle-0 --coordinator 2"):
+        vacate_host(repaired, "host-2")
+    with pytest.raises(ConflictError, match="in the cluster already"):
+        add_spare_hosts(repaired, ["idle-0"], 1)
+    vacated = vacate_host(add_spare_hosts(repaired, ["idle-0"], 2), "host-2")
+    assert "gateway-0-c2" in list_nodes(vacated, "idle-0") and not list_nodes(vacated, "host-2")
+
+
+def test_listed_host_joins_the_gateways_of_the_inventory_once(tmp_path):
+    config = plan_deployment([Host(f"host-{i}", 2, 8, i) for i in range(5)], ClusterOptions(testbed=SLOW_TESTBED), 100)
+    (path := tmp_path / "inventory.ini").write_text(content := "[gateways]\nhost-0\n[workers]\nidle-0\n")
+    for _ in range(2):
+        _update_plan(SimpleNamespace(config=config, directory=ClusterDirectory(tmp_path)), {"gateways": ["idle-0"]})
+    assert path.read_text() == content + "\n[gateways]\nidle-0\n"
+
+
+def test_command_waits_for_a_repair_through_the_change_that_adds_its_spare(monkeypatch):
+    descriptions = ["repair", "add-host idle-0", "repair", None]
+    monkeypatch.setattr(changes, "fetch_progress", lambda cluster: MapProgress(1, descriptions.pop(0)))
+    monkeypatch.setattr(changes, "fetch_map", lambda cluster: None)
+    changes.wait_for_members(None, "resize --coordinators 5", changes.DEFAULT_WAIT)
+    assert descriptions == []

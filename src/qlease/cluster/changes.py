@@ -96,12 +96,15 @@ def request_change(
 
 def wait_for_members(cluster: ClusterHandle, description: str, wait: ChangeWait) -> None:
     """Return once every group has the voters of the map. A repair, or a host that is declared lost, delays that."""
-    monitor = _ProgressMonitor(cluster, description, wait)
+    monitor, is_repairing = _ProgressMonitor(cluster, description, wait), False
     while True:
         with contextlib.suppress(UnavailableError):
-            if monitor.poll_progress().change != REPAIR_DESCRIPTION:
-                return
+            change = monitor.poll_progress().change
+            # Another change, such as the `add-host` that the repair needs, hides the repair until it has finished.
+            is_repairing = change == REPAIR_DESCRIPTION or (is_repairing and change is not None)
             fetch_map(cluster)
+            if not is_repairing:
+                return
         monitor.check_deadline()
 
 

@@ -103,7 +103,9 @@ def _update_plan(
     if removed_host is not None:
         content = _build_host_pattern(removed_host).sub(b"", content)
     for group, hosts in (added_hosts or {}).items():
-        if new_hosts := [host for host in hosts if not _build_host_pattern(host).search(old_content)]:
+        # A plain spare is listed already, but the playbooks choose its certificate and restart order by its groups.
+        sections = re.findall(rb"(?ms)^\[%s\].*?(?=^\[|\Z)" % group.encode(), old_content)
+        if new_hosts := [host for host in hosts if not any(map(_build_host_pattern(host).search, sections))]:
             content += "\n".join(["", f"[{group}]", *new_hosts, ""]).encode()
     write_file_atomically(path, content, path.stat().st_mode & 0o777)
     return []

@@ -49,13 +49,15 @@ def place_new_nodes(current: ClusterMap, desired: ClusterMap, removed_hosts: Set
     for name in [name for name in names if not is_placed(name)]:
         coordinator = get_coordinator(name)
         candidates = [host for host, domain in hosts.items() if domain == coordinator]
+        # A repair gives a plain spare host a failure domain, but not the gateways' certificate.
+        suggested_host = next((host for host in candidates if host in current.hosts), "NAME")
         if get_role(name) == "gateway":
             candidates = [host for host in candidates if host in list_gateway_hosts(current)]
         elif coordinator is None:
             candidates = candidates or list(hosts)
         if not candidates:
             raise ConflictError(
-                f"no host is left for {name}; run `cluster add-host NAME --coordinator {coordinator}` first"
+                f"no host is left for {name}; run `cluster add-host {suggested_host} --coordinator {coordinator}` first"
             )
         host = min(candidates, key=loads.__getitem__)
         loads[host] += 1
@@ -70,13 +72,16 @@ def place_layout(current: ClusterMap, layout: Layout) -> dict[str, Address]:
 
 
 def add_spare_hosts(current: ClusterMap, hosts: Sequence[str], coordinator: int | None) -> ClusterMap:
-    """Give each of `hosts` a spare, through which it gets the map."""
+    """Give each of `hosts` a spare, through which it gets the map.
+
+    A plain spare host on which a repair has put replicas of `coordinator` only joins that failure domain.
+    """
     addresses, spare_count, known_hosts = dict(current.addresses), current.layout.spare_count, current.list_hosts()
     for host in hosts:
         if host not in known_hosts:
             addresses[f"spare-{spare_count}"] = allocate_address(addresses, f"spare-{spare_count}", host)
             spare_count += 1
-        elif host not in current.hosts or current.hosts[host] != coordinator:
+        elif host not in current.hosts or coordinator not in (current.hosts[host], known_hosts[host]):
             raise ConflictError(f"host {host} is in the cluster already")
     layout = replace(current.layout, spare_count=spare_count)
     return replace(current, layout=layout, addresses=addresses, hosts=current.hosts | dict.fromkeys(hosts, coordinator))
