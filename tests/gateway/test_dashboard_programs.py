@@ -7,6 +7,7 @@ from playwright.sync_api import expect
 
 from qlease.model.batch import derive_member_id
 from qlease.model.program import PointRange
+from tests.expected_failures import expect_failure
 from tests.gateway.browser import COMPLETED
 from tests.gateway.harness import PROGRAM_ID
 
@@ -118,3 +119,17 @@ def test_state_and_progress_are_visible_on_a_narrow_screen(gateway, page):
         box, bounds = row.locator(selector).bounding_box(), table.bounding_box()
         assert bounds["x"] <= box["x"] < box["x"] + box["width"] <= bounds["x"] + bounds["width"] + 1 < 390
     assert table.evaluate("element => element.scrollWidth <= element.clientWidth")
+
+
+@expect_failure("the lookup fetches only a batch's first program", 'assert state == "completed"')
+def test_lookup_of_a_batch_on_a_later_page_shows_all_its_programs(gateway, page):
+    batch_id = "f" * 21 + "000"
+    add_batch(gateway, batch_id, 3)
+    for index in range(120):
+        add_batch(gateway, f"{index + 1:021x}000", 1)
+    rows = open_dashboard(gateway, page)
+    expect(rows).to_have_count(100)
+    page.fill("#program-filter", batch_id)
+    expect(rows.locator(".identifier")).to_have_text([batch_id])
+    state = rows.locator(".state").inner_text()
+    assert state == "completed"
