@@ -64,6 +64,12 @@ def skip_expiry_check(monkeypatch):
 
 def skip_retry_deduplication(monkeypatch):
     accept_sequence, handle_report = ReportIntake.accept_sequence, LeaseService.handle_report
+    remove_listed_heralds = ReportIntake.remove_listed_heralds
+
+    def keep_listed_heralds(self, report):
+        """The numbers are still recorded, because the relays would otherwise offer every herald for ever."""
+        remove_listed_heralds(self, report)
+        return report.rows
 
     def accept_repeated_sequence(self, report):
         worker = self._record.workers.get(report.worker)
@@ -77,7 +83,7 @@ def skip_retry_deduplication(monkeypatch):
             self._replica.propose(payload)
 
     monkeypatch.setattr(ReportIntake, "accept_sequence", accept_repeated_sequence)
-    monkeypatch.setattr(ReportIntake, "remove_listed_heralds", lambda self, report: report.rows)
+    monkeypatch.setattr(ReportIntake, "remove_listed_heralds", keep_listed_heralds)
     monkeypatch.setattr(LeaseService, "handle_report", propose_every_report)
 
 
