@@ -1,5 +1,6 @@
 """No step of a worker or a shard's leader grows with the size of one program."""
 
+from itertools import islice
 from random import Random
 
 import pytest
@@ -14,9 +15,11 @@ from qlease.ledger.leader import resumption
 from qlease.model.program import Submission
 from qlease.model.testbed import BUILT_IN_TESTBEDS, Testbed
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.reports import Lease
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.host_costs import assign_cores
 from qlease.verify.simulation.audit import SimulatedAuditor
+from tests.purification.harness import build_submission
 from tests.verify.harness import assert_no_violation, build_line_testbed, create_cluster, wait_for_results
 
 HEADER = 'OPENQASM 3.0; include "stdgates.inc"; '
@@ -70,6 +73,33 @@ def test_tables_do_not_depend_on_the_length_of_the_steps(monkeypatch):
         run = loading.load_plan(cluster.testbed, cluster.layout.settings, plan)
         assert len(run.frame_nodes) and run.edges["is_signal"].any()
         assert [item.tobytes() for item in run[5:12]] == [item.tobytes() for item in expected[5:12]]
+
+
+def test_run_that_stops_after_any_step_of_its_load_leaves_the_queues_of_another(monkeypatch):
+    plans, cluster = record_plans(monkeypatch), create_cluster(worker_count=1)
+    cluster.submit(build_submission((0, 3), 16, 2))
+    assert cluster.simulator.wait_until(lambda: plans, 5 * SECOND)
+    layout, plan = cluster.layout, plans[0]
+    tables = loading.load_plan(cluster.testbed, layout.settings, plan)
+    wide_tables = tables._replace(routes=tables.routes.repeat(8))
+    use_tiny_steps(monkeypatch)
+
+    def count_heralds(step_count):
+        kernel = Scheduler(cluster.testbed, layout.settings, layout.processor_workers, 0, False)
+        kernel.start_run(tables, Lease(1, plan.operation_count, 0), 0)
+        kernel.advance(0, MILLISECOND, 10_000)
+        assert kernel._memory.tables.routes["waiters"].any()
+        for _ in islice(kernel.load_run(wide_tables, 2, lambda: MILLISECOND), step_count):
+            pass
+        kernel.stop_run(2)
+        for _ in range(100):
+            kernel.advance(0, 10 * SECOND, 10_000)
+            kernel.take_schedule()
+        return sum(kernel.count_heralds().values())
+
+    expected_count = count_heralds(0)
+    assert expected_count >= 3 * 32
+    assert {count_heralds(step_count) for step_count in (1, 2, 5, 10, 20, 50, 100, 200)} == {expected_count}
 
 
 @pytest.mark.parametrize("delay_ms", [20, 60, 150, 400])

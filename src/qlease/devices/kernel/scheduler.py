@@ -86,7 +86,6 @@ class Scheduler:
             if tables.max_age_ns is None
             else min(tables.max_age_ns, MAX_DURATION_NS),
             row_count=len(tables.rows),
-            route_count=len(tables.routes),
             frame_node_count=len(tables.frame_nodes),
         )
         for field, array_name, content in (
@@ -100,6 +99,8 @@ class Scheduler:
             if len(content):
                 offset = yield from memory.store_segment(run, array_name, content)
                 memory.tables.runs[field][run] = offset
+        # `stop_run` may follow any step, and empties the queues of this many routes from `first_route` on.
+        memory.tables.runs["route_count"][run] = len(tables.routes)
         memory.allow_hop_count(int(tables.routes["hop_count"].max(initial=1)), tables.swapping.quality is not None)
 
         def add_inputs(selected: slice) -> None:
