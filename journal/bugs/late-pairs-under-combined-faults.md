@@ -57,3 +57,10 @@ The pairs were final about 0.1 s after their heralds. The monitor is not changed
 
 A controller sent the cancellation of a batch only once. A relay that missed it kept the copies, and the leader could get them from that single holder too late. The cancellation is now
 repeated for 0.5 s. With 30% loss, half of all messages delayed by up to 400 ms, and a bare majority, 2 of 100 scripted runs still had pairs of 1.05 and 1.09 s. I did not trace those.
+
+## Seed 300000004
+
+It was listed as "a worker loses 30% of its packets while a coordinator restarts". That misread the simulator's log, which printed the drawn nodes although
+a lossy network affects every path; the log now says so. A trace of the replicas showed 30% loss, and half of all messages delayed by up to 400 ms, between the two that
+remained. The leader failed at 1.18 s, the pre-vote succeeded at 1.84 s, and the first entry committed at 2.01 s. So no majority was timely, as in
+`test_pairs_are_final_in_time_through_an_election_on_slow_links`. The listed scenario is now a test of its own, and passes.

@@ -3,6 +3,8 @@
 See journal/bugs/late-pairs-under-combined-faults.md.
 """
 
+from random import Random
+
 import pytest
 
 from qlease.model.time_units import MILLISECOND, SECOND
@@ -92,6 +94,18 @@ def test_pairs_are_final_in_time_with_a_bare_majority_and_heavy_loss(monkeypatch
         cluster.simulator.run_for(2500 * MILLISECOND)
         cluster.simulator.network_faults = None
         check_recovery(auditor)
+
+
+@pytest.mark.parametrize("delay_ms", [0, 200, 400])
+def test_pairs_are_final_in_time_if_a_worker_loses_packets_and_the_leader_loses_power(delay_ms):
+    auditor, random = start_program(cluster := create_cluster()), Random(delay_ms)
+    cluster.simulator.interceptor = lambda source, destination, payload: (
+        None if WORKER in (source, destination) and random.random() < 0.3 else payload
+    )
+    cluster.simulator.run_for(delay_ms * MILLISECOND)
+    restart_nodes(cluster, [cluster.find_leader(cluster.groups[1])], downtime_ms=1500)
+    cluster.simulator.interceptor = None
+    check_recovery(auditor)
 
 
 @expect_failure("an election takes several round trips", LATE)

@@ -218,7 +218,7 @@ class FaultInjector:
             delay_probability=random.choice((0, 0.05, 0.5)),
             max_delay_ns=random.choice((2, 20, 400)) * MILLISECOND,
         )
-        self.log[-1] += f", {faults}"
+        self.log[-1] += f", but on every path: {faults}"
 
         def restore_network() -> None:
             if self._simulator.network_faults is faults:
