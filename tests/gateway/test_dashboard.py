@@ -211,7 +211,7 @@ def test_low_disk_of_one_follower_degrades_the_gateway_and_is_named_with_its_rem
     assert (readiness["status"], readiness["outages"]) == ("degraded", [])
     assert "on ledger-1-c2 (3 MiB). Add disk space" in readiness["low_disk"]
     page.goto(f"{gateway.url}/#token=alice-token")
-    expect(page.locator("#banner")).to_have_text(f"Low disk: {readiness['low_disk']}")
+    expect(page.locator("#banner")).to_have_text(f"Low disk: {readiness['low_disk']}".replace("`", ""))
 
 
 def test_reload_during_an_outage_names_it_and_offers_sign_out(gateway, page):

@@ -162,15 +162,55 @@ def test_outage_gets_no_polls_that_would_occupy_the_connections(gateway, page, h
     assert "/statusz" in paths and not [path for path in paths if path.startswith("/v1/")]
 
 
-def test_programs_of_the_other_shards_are_listed_during_an_outage(gateway, page):
-    async def list_programs(request, replicas):
-        if replicas[0] in gateway.cluster.unreachable_replicas:
-            raise qlease.UnavailableError("timed out")
-        return list(gateway.cluster.programs.values())
+def stop_second_shard(gateway):
+    list_programs = gateway.cluster._list_programs
 
-    gateway.cluster.add_program(PROGRAM_ID)
+    async def list_reachable_programs(request, replicas):
+        if gateway.cluster.unreachable_replicas.intersection(replicas):
+            raise qlease.UnavailableError("timed out")
+        return await list_programs(request, replicas)
+
     gateway.cluster.unreachable_replicas.update(["ledger-1-c0", "ledger-1-c1"])
-    gateway.cluster._list_programs = list_programs
+    gateway.cluster._list_programs = list_reachable_programs
+
+
+@pytest.mark.parametrize(
+    ("user", "commands"), [("alice", []), ("admin", ["start-node", "replace-host", "remove-host"])]
+)
+def test_outage_of_the_shard_of_all_programs_is_not_shown_as_an_empty_list(gateway, page, user, commands):
+    gateway.cluster.add_program(derive_member_id(PROGRAM_ID, 1))
+    stop_second_shard(gateway)
+    page.goto(f"{gateway.url}/#token={user}-token")
+    expect(page.locator("#programs")).to_have_text("The programs of ledger-1 cannot be listed now.")
+    expect(page.locator("#banner")).to_contain_text("no answer from ledger-1-c1, ledger-1-c0")
+    expect(page.locator("#banner code")).to_contain_text(commands)
+    expect(page.locator("#banner")).not_to_contain_text("`" if commands else "qlease cluster")
+    page.fill("#program-filter", "study")
+    expect(page.locator("#programs")).to_contain_text("The programs of ledger-1 cannot be listed now.")
+
+
+def test_batch_has_one_row_while_half_of_its_programs_are_unavailable(gateway, page):
+    for index in range(5):
+        gateway.cluster.add_program(derive_member_id(PROGRAM_ID, index), points=PointRange(index, 1, 5), **COMPLETED)
+    stop_second_shard(gateway)
+    page.goto(f"{gateway.url}/#token=alice-token")
+    rows = page.locator("#programs tbody tr")
+    expect(rows).to_have_text([re.compile(rf"{PROGRAM_ID}\(batch of 5 points, 3 of them listed\)partial")])
+
+
+def test_open_details_show_a_deletion(gateway, page):
+    gateway.cluster.add_program(PROGRAM_ID, **COMPLETED)
+    page.goto(f"{gateway.url}/#token=alice-token")
+    page.click(f"text={PROGRAM_ID}")
+    expect(page.locator("#details .badge")).to_have_text("completed")
+    del gateway.cluster.programs[PROGRAM_ID]
+    expect(page.locator("#details-error")).to_contain_text("does not exist")
+    expect(page.locator("#details-body")).to_be_empty()
+
+
+def test_programs_of_the_other_shards_are_listed_during_an_outage(gateway, page):
+    gateway.cluster.add_program(PROGRAM_ID)
+    stop_second_shard(gateway)
     page.goto(f"{gateway.url}/#token=alice-token")
     expect(page.locator("#programs")).to_contain_text(PROGRAM_ID)
     expect(page.locator("#programs-scope")).to_contain_text("incomplete, without those of ledger-1")
@@ -242,6 +282,14 @@ def test_batch_failover_and_sign_out_with_tls_and_several_shards(page, tmp_path)
 
         cluster.stop_node("gateway-0-c0")
         expect(page.locator("#failover")).to_be_visible()
+        rows = page.locator("#programs tbody tr")
+        for name in ("ledger-1-c1", "ledger-1-c2"):
+            cluster.stop_node(name)
+        expect(page.locator("#programs-scope")).to_contain_text("incomplete, without those of ledger-1")
+        expect(rows).to_have_text([re.compile(rf"{batch.id}\(batch of 24 points, \d+ of them listed\)adminpartial")])
+        for name in ("ledger-1-c1", "ledger-1-c2"):
+            cluster.start_node(name)
+        expect(rows).to_have_text([re.compile(rf"{batch.id}\(batch of 24 points\)admincompleted100%")])
         cluster.start_node("gateway-0-c0")
         expect(page.locator("#identity")).to_have_text("admin on gateway-0-c0")
         expect(page.locator("#failover")).to_be_hidden()

@@ -7,7 +7,7 @@ from playwright.sync_api import expect
 
 from qlease.model.batch import derive_member_id
 from qlease.model.program import PointRange
-from tests.expected_failures import expect_failure
+from qlease.protocol.ledger_api import GetProgram
 from tests.gateway.browser import COMPLETED
 from tests.gateway.harness import PROGRAM_ID
 
@@ -121,7 +121,6 @@ def test_state_and_progress_are_visible_on_a_narrow_screen(gateway, page):
     assert table.evaluate("element => element.scrollWidth <= element.clientWidth")
 
 
-@expect_failure("the lookup fetches only a batch's first program", 'assert state == "completed"')
 def test_lookup_of_a_batch_on_a_later_page_shows_all_its_programs(gateway, page):
     batch_id = "f" * 21 + "000"
     add_batch(gateway, batch_id, 3)
@@ -129,7 +128,104 @@ def test_lookup_of_a_batch_on_a_later_page_shows_all_its_programs(gateway, page)
         add_batch(gateway, f"{index + 1:021x}000", 1)
     rows = open_dashboard(gateway, page)
     expect(rows).to_have_count(100)
-    page.fill("#program-filter", batch_id)
-    expect(rows.locator(".identifier")).to_have_text([batch_id])
-    state = rows.locator(".state").inner_text()
-    assert state == "completed"
+    page.fill("#program-filter", batch_id.upper())
+    expect(rows).to_contain_text([f"{batch_id}(batch of 5 points)completed100%30"])
+
+
+def add_completed_programs(gateway, count):
+    for index in range(count):
+        gateway.cluster.add_program(f"{index + 1:021x}000", **COMPLETED)
+
+
+def wait_for_refreshes(page, count):
+    for _ in range(count):
+        page.wait_for_event("request", lambda request: "/v1/dashboard" in request.url)
+
+
+@pytest.mark.parametrize("running_index", [0, 8])
+def test_unfinished_batch_before_a_page_of_newer_programs_has_one_row(gateway, page, running_index):
+    add_batch(gateway, PROGRAM_ID, 9)
+    running_id = derive_member_id(PROGRAM_ID, running_index)
+    gateway.cluster.update_program(running_id, state="running", finished_at=None, acknowledged_operation_count=1)
+    add_completed_programs(gateway, 135)
+    rows = open_dashboard(gateway, page)
+    expect(rows.first).to_contain_text(f"{PROGRAM_ID}(batch of 17 points)running90%90")
+    read_count = len(gateway.cluster.list_requests(GetProgram))
+    gateway.cluster.update_program(running_id, acknowledged_operation_count=9)
+    expect(rows.first).to_contain_text("running99%90")
+    assert len(gateway.cluster.list_requests(GetProgram)) == read_count
+    page.click("#older-page")
+    expect(rows.locator(".identifier")).to_have_text([f"{index:021x}000" for index in range(35, 0, -1)])
+
+
+def test_program_that_finishes_outside_the_page_stays_in_its_batch(gateway, page):
+    add_batch(gateway, PROGRAM_ID, 3, state="running", finished_at=None, acknowledged_operation_count=0)
+    add_completed_programs(gateway, 135)
+    rows = open_dashboard(gateway, page)
+    for index, progress in enumerate(["0%", "33%"]):
+        expect(rows.first).to_contain_text(f"{PROGRAM_ID}(batch of 5 points)running{progress}30")
+        gateway.cluster.update_program(derive_member_id(PROGRAM_ID, index), **COMPLETED)
+    expect(rows.first).to_contain_text(f"{PROGRAM_ID}(batch of 5 points)running67%30")
+
+
+def test_batch_whose_submission_was_repeated_much_later_has_one_row(gateway, page):
+    """The counts exceed the prefix of the response that the page reads."""
+    add_batch(gateway, PROGRAM_ID, 3)
+    gateway.cluster.update_program(PROGRAM_ID, point_counts=[{"0" * 3_000_000: 1}, {"1" * 3_000_000: 1}])
+    add_completed_programs(gateway, 135)
+    gateway.cluster.update_program(derive_member_id(PROGRAM_ID, 1), submitted_at=1300.0)
+    rows = open_dashboard(gateway, page)
+    expect(rows.first).to_contain_text(f"{PROGRAM_ID}(batch of 5 points)completed100%30")
+    page.click("#older-page")
+    expect(rows.locator(".identifier")).to_have_text([f"{index:021x}000" for index in range(36, 0, -1)])
+
+
+def test_batch_with_a_deleted_program_is_looked_up_once(gateway, page):
+    add_completed_programs(gateway, 135)
+    add_batch(gateway, PROGRAM_ID, 3)
+    for index in range(3):
+        gateway.cluster.update_program(derive_member_id(PROGRAM_ID, index), submitted_at=1300.0 + index)
+    assert gateway.alice.delete(f"/v1/programs/{derive_member_id(PROGRAM_ID, 1)}").status_code == 204
+    lookups = []
+    page.on("request", lambda request: "/v1/batches/" in request.url and lookups.append(request.url))
+    rows = open_dashboard(gateway, page)
+    expect(rows.first).to_contain_text(f"{PROGRAM_ID}(batch of 5 points, 3 of them listed)partial100% of those listed")
+    wait_for_refreshes(page, 2)
+    assert len(lookups) == 1
+
+
+def test_keyboard_reaches_the_page_buttons_before_the_rows_and_stays_there(gateway, page):
+    add_completed_programs(gateway, 135)
+    rows = open_dashboard(gateway, page)
+    expect(rows).to_have_count(100)
+    page.focus("#program-filter")
+    for key in ("Tab", "Enter", "Tab", "Enter"):
+        page.keyboard.press(key)
+    expect(rows).to_have_count(35)
+    page.keyboard.press("Enter")
+    expect(page.locator("#older-page")).to_be_focused()
+    expect(page.locator("#programs-scope")).to_contain_text("page 2")
+    page.fill("#program-filter", "absent")
+    expect(page.locator("#programs")).to_contain_text('No program on page 2 matches "absent"')
+
+
+@pytest.mark.parametrize("color_scheme", ["light", "dark"])
+def test_badges_have_a_contrast_ratio_of_at_least_4_5(gateway, page, color_scheme):
+    for index, state in enumerate(["queued", "running", "completed", "failed", "cancelled"]):
+        gateway.cluster.add_program(f"{index:024x}", state=state)
+    page.emulate_media(color_scheme=color_scheme)
+    badges = open_dashboard(gateway, page).locator(".badge")
+    expect(badges).to_have_count(5)
+    ratios = badges.evaluate_all(
+        """(badges) => badges.map((badge) => {
+          const context = new OffscreenCanvas(1, 1).getContext("2d");
+          const [card, style] = [badge.closest(".card"), badge].map((element) => getComputedStyle(element));
+          const luminances = [card.backgroundColor, style.backgroundColor, style.color].map((color) => {
+            Object.assign(context, { fillStyle: color }).fillRect(0, 0, 1, 1);
+            const [r, g, b] = [...context.getImageData(0, 0, 1, 1).data].map((v) => ((v / 255 + 0.055) / 1.055) ** 2.4);
+            return 0.2126 * r + 0.7152 * g + 0.0722 * b + 0.05;
+          }).slice(1);
+          return Math.max(...luminances) / Math.min(...luminances);
+        })"""
+    )
+    assert min(ratios) >= 4.5

@@ -27,6 +27,16 @@ export async function fetchSubject(id, fetchJson) {
   }
 }
 
+// The existence of a program is checked without reading its counts.
+const MAX_PROBE_BYTES = 1 << 16;
+
+/** Returns whether the program of a final `subject`, or its first one, has been deleted since it was fetched. */
+export async function isDeleted(subject, listing, fetchJson) {
+  const { id } = subject.programs?.[0] ?? subject;
+  if (listing?.listedIds.has(id) || listing?.missingShards.size) return false;
+  return fetchJson(`v1/programs/${id}`, () => false, MAX_PROBE_BYTES).catch((error) => error.status === 404);
+}
+
 const describeShare = (part, whole) => `${formatCount(part)} of ${formatCount(whole)}`;
 const formatMilliseconds = (seconds) => `${(1000 * seconds).toLocaleString("en-US", { maximumFractionDigits: 3 })} ms`;
 

@@ -17,8 +17,8 @@ const isLoopback = (url) => /^(localhost|127\.[\d.]+|\[::1\])$/.test(url.hostnam
 
 const parseJson = async (blob) => JSON.parse(await blob.text());
 
-/** Returns the whole body, or fails after `timeoutMs` without a byte. A part is never returned as the whole. */
-async function requestUrl(url, timeoutMs, { token, signal, readHeaders } = {}) {
+/** Returns the whole body, or fails after `timeoutMs` without a byte. Only `maxBytes` lets it return a prefix. */
+async function requestUrl(url, timeoutMs, { token, signal, readHeaders, maxBytes = Infinity } = {}) {
   const controller = new AbortController();
   let timer;
   const restartTimeout = () => {
@@ -33,9 +33,12 @@ async function requestUrl(url, timeoutMs, { token, signal, readHeaders } = {}) {
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
     const response = await fetch(url, { headers, cache: "no-store", signal: controller.signal });
     readHeaders?.(response.headers);
+    let byteCount = 0;
     const transform = (chunk, stream) => {
       restartTimeout();
       stream.enqueue(chunk);
+      byteCount += chunk.length;
+      if (response.ok && byteCount > maxBytes) stream.terminate();
     };
     // Chromium cannot read a blob of 600 MB that is constructed from an array of chunks, but can one from a stream.
     const blob = await new Response(response.body.pipeThrough(new TransformStream({ transform }))).blob().catch((error) => {
@@ -90,8 +93,9 @@ export class Gateways {
   }
 
   /** `session` has the `token`, and the `signal` that aborts its requests. */
-  async fetchJson(path, session, parseBody = parseJson) {
-    return parseBody(await requestUrl(this.currentUrl + path, REQUEST_TIMEOUT_MS, session));
+  async fetchJson(path, session, parseBody = parseJson, maxBytes = Infinity) {
+    const { token, signal, readHeaders } = session;
+    return parseBody(await requestUrl(this.currentUrl + path, REQUEST_TIMEOUT_MS, { token, signal, readHeaders, maxBytes }));
   }
 
   /** A download that stalls, breaks or meets an overload starts again, on the gateway that is current then. */

@@ -13,7 +13,7 @@ const countNouns = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 
 /** Returns `{tone, title, detail}` for each problem, the worst first. `cluster` is null while the catalog is silent. */
 export function listProblems({ nodes, outages, low_disk: lowDisk }, cluster) {
-  const problems = outages.map(({ group, message }) => ({ tone: "bad", title: `${group} has no leader`, detail: message }));
+  const problems = outages.map(({ group, message }) => ({ tone: "bad", title: `${group} has no leader`, detail: message, needsOperator: true }));
   if (lowDisk) problems.push({ tone: "bad", title: "Low disk", detail: lowDisk });
   const add = (tone, title, names) => names.length && problems.push({ tone, title, detail: joinNames(names) });
   const listNames = (selected) => selected.map((node) => node.name);
@@ -39,6 +39,13 @@ export function listProblems({ nodes, outages, low_disk: lowDisk }, cluster) {
   const { change, phase, blockers } = cluster?.map ?? {};
   if (change) problems.push({ tone: "warning", title: "Change in progress", detail: [`${change}: ${phase}`, ...blockers].join("; ") });
   return problems;
+}
+
+/** Backticks in `detail` enclose commands. If only an operator can run them, others get just the sentences before the first. */
+export function createProblem({ tone, title, detail, needsOperator }, isOperator) {
+  const text = isOperator || !needsOperator || !detail.includes("`") ? detail : `${detail.split("`")[0].match(/^.*\. /)?.[0] ?? ""}An operator must intervene.`;
+  const parts = text.split("`").map((part, index) => (index % 2 ? createHtml("code", {}, part) : part));
+  return createHtml("p", { class: tone }, createHtml("strong", {}, title), ...(text ? [": ", ...parts] : []));
 }
 
 function createNodeMarker(node) {

@@ -9,26 +9,30 @@ const PROGRAMS_PER_REQUEST = 128;
 // The programs of a batch are looked for up to this long before its oldest listed one.
 const BATCH_SPAN_S = 60;
 const ID_DIGIT_COUNT = 24;
+const MAX_BATCH_PROGRAM_COUNT = 128;
 
 /** `before` is the cursor of the listing. The programs of `shownIds` may be older, but their batches are on earlier pages. */
 export const FIRST_PAGE = { before: null, shownIds: new Set() };
 
 export const FIRST_QUERY = `limit=${PROGRAMS_PER_REQUEST}`;
 
-const subtractFromId = (id, count) => BigInt.asUintN(4 * ID_DIGIT_COUNT, BigInt(`0x${id}`) - BigInt(count)).toString(16).padStart(ID_DIGIT_COUNT, "0");
+export const subtractFromId = (id, count) => BigInt.asUintN(4 * ID_DIGIT_COUNT, BigInt(`0x${id}`) - BigInt(count)).toString(16).padStart(ID_DIGIT_COUNT, "0");
 
 /** A batch's programs have consecutive IDs, and all but the last have equally many points. Returns null if it is unknown. */
 function findBatchId({ id, points }, programs) {
   if (!points) return null;
   if (points.first === 0 || points.first + points.count < points.total) return subtractFromId(id, Math.round(points.first / points.count));
-  const previous = programs.get(subtractFromId(id, 1));
-  return previous?.points && previous.points.first + previous.points.count === points.first ? findBatchId(previous, programs) : null;
+  for (let distance = 1; distance < MAX_BATCH_PROGRAM_COUNT; distance++) {
+    const earlier = programs.get(subtractFromId(id, distance));
+    if (earlier?.points?.total === points.total && earlier.points.first + distance * earlier.points.count === points.first) return findBatchId(earlier, programs);
+  }
+  return null;
 }
 
 function buildRow(id, isBatch, programs) {
   const times = programs.map((program) => program.submitted_at);
-  const pointCount = isBatch ? sumValues(programs.map((program) => program.points.count)) : 0;
-  const isPartial = isBatch && pointCount < programs[0].points.total;
+  const pointCount = sumValues(programs.map((program) => program.points?.count ?? 0));
+  const isPartial = pointCount < (programs[0].points?.total ?? 0);
   return { id, isBatch, programs, pointCount, isPartial, oldestAt: Math.min(...times), newestAt: Math.max(...times) };
 }
 
@@ -45,7 +49,10 @@ export function groupPrograms(listed) {
   return [...groups].map(([id, { isBatch, members }]) => buildRow(id, isBatch, members)).sort((first, second) => second.newestAt - first.newestAt);
 }
 
-/** Returns `{programs, nextPage}`, where `nextPage` is null on the last page. `listPrograms(query)` sends one request. */
+/** Returns the page that follows `page`, which shows `programs` and ends at the time `before`. */
+export const createNextPage = (page, programs, before) => ({ before, shownIds: new Set([...page.shownIds, ...programs.map((program) => program.id)]) });
+
+/** Returns `{programs, nextBefore}`, where `nextBefore` is null on the last page. `listPrograms(query)` sends one request. */
 export async function fetchPage(page, listPrograms) {
   const listed = [];
   for (let before = page.before; ; ) {
@@ -53,7 +60,7 @@ export async function fetchPage(page, listPrograms) {
     listed.push(...programs);
     before = programs.length < PROGRAMS_PER_REQUEST ? null : programs.at(-1).submitted_at;
     const rows = groupPrograms(listed.filter((program) => !page.shownIds.has(program.id)));
-    const mayContinue = (row) => before !== null && (row.isPartial || (!row.isBatch && row.programs[0].points)) && row.oldestAt - before < BATCH_SPAN_S;
+    const mayContinue = (row) => before !== null && row.isPartial && row.oldestAt - before < BATCH_SPAN_S;
     const openIndex = rows.findIndex(mayContinue);
     const closedCount = openIndex < 0 ? rows.length : openIndex;
     const isFull = closedCount >= PAGE_ROW_COUNT || (listed.length >= MAX_PAGE_PROGRAM_COUNT && rows.length > 0);
@@ -61,7 +68,6 @@ export async function fetchPage(page, listPrograms) {
     // Programs from before release 0.6.0 can share a time, which a cursor cannot divide.
     const lastAt = rows[Math.min(Math.max(closedCount, 1), PAGE_ROW_COUNT) - 1]?.newestAt;
     const kept = rows.filter((row) => row.newestAt >= lastAt).flatMap((row) => row.programs);
-    const nextPage = { before: lastAt, shownIds: new Set([...page.shownIds, ...kept.map((program) => program.id)]) };
-    return { programs: kept, nextPage: before === null && rows.at(-1)?.newestAt === lastAt ? null : nextPage };
+    return { programs: kept, nextBefore: before === null && rows.at(-1)?.newestAt === lastAt ? null : lastAt };
   }
 }

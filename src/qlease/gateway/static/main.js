@@ -6,13 +6,14 @@
 // A browser has six connections to a gateway for all tabs, so no poll is sent that would wait for a leader.
 // A hidden tab sends none.
 
+import { BatchCache } from "./batches.js";
 import { drawGoodput, drawLatencyBudget, drawLatencyHistogram } from "./charts.js";
 import * as details from "./details.js";
-import { createHtml, getElement, patchChildren, saveBlob } from "./dom.js";
+import { createEmptyNote, createHtml, getElement, patchChildren, saveBlob } from "./dom.js";
 import { Gateways, ResponseError } from "./gateways.js";
-import { createNodeTable, listProblems } from "./health.js";
+import { createNodeTable, createProblem, listProblems } from "./health.js";
 import { History, WINDOW_S, findQuantile } from "./history.js";
-import { FIRST_PAGE, FIRST_QUERY, fetchPage, groupPrograms } from "./listing.js";
+import { FIRST_PAGE, FIRST_QUERY, createNextPage, fetchPage, groupPrograms } from "./listing.js";
 import * as panels from "./panels.js";
 import * as programs from "./programs.js";
 import { Topology } from "./topology.js";
@@ -40,6 +41,7 @@ class Session {
   /** The pages from the first to the selected one. `listing` is the last response, which may be of another page. */
   pages = [FIRST_PAGE];
   listing = null;
+  batches = new BatchCache();
   subjectRequests = new Map();
   /** Each part of the overview as last sent, and by path the parts that replace a request during a refresh. */
   overview = { tag: "", intervalMs: POLL_INTERVAL_MS, expiresAt: 0 };
@@ -105,11 +107,11 @@ class Session {
     this.render(errorField);
   }
 
-  async fetchJson(path, parseBody) {
+  fetchJson = async (path, parseBody, maxBytes) => {
     const body = this.prefetched.get(path);
     this.prefetched.delete(path);
-    return body ?? gateways.fetchJson(path, this, parseBody);
-  }
+    return body ?? gateways.fetchJson(path, this, parseBody, maxBytes);
+  };
 
   /** Throws unless a gateway answers and `group` has a leader. */
   requireLeader(group) {
@@ -149,14 +151,18 @@ class Session {
       for (const shard of response.missing_shards) missingShards.add(shard);
       return response.programs;
     };
-    const { programs: paged, nextPage } = await fetchPage(page, listPrograms);
-    const lists = [paged];
-    if (page === FIRST_PAGE && nextPage) lists.push(await listPrograms(UNFINISHED_QUERY));
+    const { programs: listed, nextBefore } = await fetchPage(page, listPrograms);
+    if (page === FIRST_PAGE && nextBefore !== null) listed.push(...(await listPrograms(UNFINISHED_QUERY)));
     // The request for a program of a missing shard would occupy a connection until its timeout.
-    if (programs.PROGRAM_ID_PATTERN.test(getFilter()) && !missingShards.size) {
-      lists.push(await this.fetchJson(`v1/programs/${getFilter()}`).catch(() => []));
-    }
-    if (page === this.pages.at(-1)) this.listing = { page, nextPage, missingShards, rows: groupPrograms(lists.flat()) };
+    const allowsLookups = !missingShards.size && (page !== FIRST_PAGE || nextBefore !== null);
+    const filterId = getFilter().toLowerCase();
+    const listedIds = new Set(listed.map((program) => program.id));
+    const needsLookup = allowsLookups && programs.PROGRAM_ID_PATTERN.test(filterId) && !listedIds.has(filterId);
+    const found = needsLookup ? await this.fetchJson(`v1/programs/${filterId}`).catch(() => []) : [];
+    const rows = groupPrograms(await this.batches.addMembers(listed.concat(found), allowsLookups ? this.fetchJson : null));
+    const shown = rows.filter((row) => row.programs.some((program) => listedIds.has(program.id))).flatMap((row) => row.programs);
+    const nextPage = nextBefore === null ? null : createNextPage(page, shown, nextBefore);
+    if (page === this.pages.at(-1)) this.listing = { page, nextPage, missingShards, listedIds, rows };
   }
 
   selectPage(pages) {
@@ -169,7 +175,7 @@ class Session {
   /** A click and a poll share one request, because two copies of a large batch can fill the browser's blob storage. */
   fetchSubject(id) {
     if (!this.subjectRequests.has(id)) {
-      const request = details.fetchSubject(id, (path, parseBody) => this.fetchJson(path, parseBody));
+      const request = details.fetchSubject(id, this.fetchJson);
       this.subjectRequests.set(id, request.finally(() => this.subjectRequests.delete(id)));
     }
     return this.subjectRequests.get(id);
@@ -177,7 +183,10 @@ class Session {
 
   async refreshDetails() {
     const id = readFragment("program");
-    if (id === null || (id === this.details?.id && details.isFinal(this.details))) return;
+    if (id === null) return;
+    if (id === this.details?.id && details.isFinal(this.details)) {
+      if (this.programsError || !(await details.isDeleted(this.details, this.listing, this.fetchJson))) return;
+    }
     if (!programs.PROGRAM_ID_PATTERN.test(id)) throw new ResponseError(404, "a program ID has 24 hexadecimal digits");
     this.requireLeader("catalog");
     try {
@@ -206,7 +215,9 @@ class Session {
     getElement("health").className = `badge ${tone}`;
     patchChildren(getElement("health"), [title]);
     patchChildren(getElement("identity"), [[this.user?.name, this.health?.gateway].filter(Boolean).join(" on ")]);
-    patchChildren(getElement("banner"), problems.map((item) => createHtml("p", { class: item.tone }, createHtml("strong", {}, item.title), item.detail ? `: ${item.detail}` : "")));
+    // The role is unknown after a sign-in during the catalog's outage.
+    const mayBeOperator = !this.user || this.user.role === "admin";
+    patchChildren(getElement("banner"), problems.map((problem) => createProblem(problem, mayBeOperator)));
     getElement("banner").hidden = !problems.length;
     getElement("failover").hidden = gateways.currentUrl === gateways.pageUrl || Boolean(gateways.pageHealth || this.healthError);
     getElement("dashboard").hidden = !this.cluster && !this.health;
@@ -247,11 +258,13 @@ class Session {
     patchChildren(getElement("programs-scope"), [this.programsError ? `not updating: ${this.programsError}` : scope]);
     if (!listing) return;
     const isCurrent = listing.page === pages.at(-1);
-    getElement("newer-page").disabled = pages.length === 1;
-    getElement("older-page").disabled = !isCurrent || !listing.nextPage;
+    // A button with the `disabled` attribute would lose the focus.
+    getElement("newer-page").ariaDisabled = pages.length === 1;
+    getElement("older-page").ariaDisabled = !isCurrent || !listing.nextPage;
     getElement("pages").hidden = pages.length === 1 && isCurrent && !listing.nextPage;
     const listed = programs.selectRows(listing.rows, getFilter());
-    patchChildren(getElement("programs"), [programs.createProgramTable(listed, this.cluster.time, isAdmin, getFilter())]);
+    const note = this.programsError ? "The programs cannot be listed now." : programs.describeEmptyTable(getFilter(), pages.length, missingGroups);
+    patchChildren(getElement("programs"), [listed.length ? programs.createProgramTable(listed, this.cluster.time, isAdmin) : createEmptyNote(note)]);
   }
 
   renderDetails() {
@@ -346,8 +359,11 @@ getElement("open-gateway").addEventListener("click", () => {
   location.replace(url);
 });
 getElement("program-filter").addEventListener("input", () => activeSession.renderPrograms());
-getElement("newer-page").addEventListener("click", () => activeSession.selectPage(activeSession.pages.slice(0, -1)));
-getElement("older-page").addEventListener("click", () => activeSession.selectPage([...activeSession.pages, activeSession.listing.nextPage]));
+getElement("pages").addEventListener("click", ({ target }) => {
+  if (target.ariaDisabled !== "false") return;
+  const { pages, listing } = activeSession;
+  activeSession.selectPage(target.id === "older-page" ? [...pages, listing.nextPage] : pages.slice(0, -1));
+});
 getElement("details").addEventListener("input", (event) => activeSession.showPoint(event.target));
 getElement("programs").addEventListener("click", (event) => {
   const id = event.target.closest("tr")?.dataset.key;

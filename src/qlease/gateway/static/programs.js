@@ -1,6 +1,6 @@
 // The table of programs and batches.
 
-import { createBadge, createEmptyNote, createHtml, createMeter, createTable, formatCount, formatDuration, formatPercent, sumValues } from "./dom.js";
+import { createBadge, createHtml, createMeter, createTable, formatCount, formatDuration, formatPercent, sumValues } from "./dom.js";
 
 const STATE_TONES = { queued: "neutral", running: "accent", sampling: "accent", suspended: "warning", completed: "good", failed: "bad", cancelled: "warning", partial: "neutral" };
 // A batch has the first of these stages that any of its programs has.
@@ -8,7 +8,7 @@ const STAGE_PRECEDENCE = ["running", "sampling", "suspended", "queued", "failed"
 
 export const PROGRAM_ID_PATTERN = /^[0-9a-f]{24}$/;
 
-const isFinished = (program) => program.finished_at !== null;
+export const isFinished = (program) => program.finished_at !== null;
 
 function getStage(program) {
   if (program.state !== "running") return program.state;
@@ -40,7 +40,7 @@ function createProgress(row) {
   if (error) return createHtml("div", { class: "error wrapped" }, error);
   const fraction = sumField(row, "acknowledged_operation_count") / sumField(row, "operation_count");
   const meter = createMeter([{ tone: STATE_TONES[getRowStage(row)], fraction }]);
-  return createHtml("div", { class: "progress" }, meter, formatPercent(fraction, 0));
+  return createHtml("div", { class: "progress" }, meter, formatPercent(fraction, 0), row.isPartial ? " of those listed" : "");
 }
 
 /** Returns the rows that match `filter`: the unfinished ones first, and then the newest first. */
@@ -51,10 +51,15 @@ export function selectRows(rows, filter) {
     .sort((first, second) => first.programs.every(isFinished) - second.programs.every(isFinished));
 }
 
-export function createProgramTable(rows, now, showsUsers, filter) {
-  if (!rows.length) {
-    return createEmptyNote(filter ? "No listed program matches. A whole ID finds any program." : "No programs yet. Submit one with qlease run or qlease submit.");
-  }
+/** Says why a table has no rows. `missingGroups` names the shards that the listing lacks. */
+export function describeEmptyTable(filter, pageNumber, missingGroups) {
+  const mismatch = filter && `No program on page ${pageNumber} matches "${filter}".`;
+  if (missingGroups) return `${mismatch} The programs of ${missingGroups} cannot be listed now.`.trim();
+  if (mismatch) return `${mismatch} Only a whole ID is looked up on every page.`;
+  return pageNumber > 1 ? "No older programs." : "No programs yet. Submit one with qlease run or qlease submit.";
+}
+
+export function createProgramTable(rows, now, showsUsers) {
   const createSumColumn = (title, name) => ({ title, className: "number", render: (row) => formatCount(sumField(row, name)) });
   const getEndTime = (row) => Math.max(...row.programs.map((program) => program.finished_at ?? now));
   const columns = [
