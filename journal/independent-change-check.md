@@ -62,7 +62,7 @@ and two restores. Its 45 programs and batches, their keys and their deletions re
 | A lifetime below the latency | Rightly replaced, but it did not check the pairs' ages. It does now |
 | Assignment, the allowance of 80 ms, backfilling, relays in the scaling test | They follow intended changes |
 | The refit of admission | With the earlier harness and latencies, no admitted deadline was late. Commits of up to 100 ms no longer stop `reserve-after-herald`, so its refusal's tests were rightly deleted |
-| Learners in a majority | The scripted test is stricter of the code. It no longer shows that the random campaign finds that defect, and 60 seeds did not |
+| Learners in a majority | The scripted test is stricter of the code. It no longer shows that the random campaign finds that defect, and 60 seeds did not. Since restored: seeds from 1,000,000 also isolate a leader with its learners, and 3 of the first 12 find it |
 
 ## Wrong guesses
 

@@ -34,7 +34,7 @@ A controller, an executor or a leader with spare capacity, stopped for half of t
 | The rollback with the smallest chunks was deleted | No. It is back, with three events per turn |
 | The audit of early decisions was deleted | `test_determinism.py` checks the kernel more directly, except for `try-release`. Old traces have a test again |
 | An end no longer keeps a record of a herald | The test lost that case with the mechanism. Only the controller and its relays have a record |
-| Pools stop generating after a lease, not after 300 ms, and the longest lookahead leaves 50 ms of margin, not 150 | Both follow the design, and are weaker |
+| Pools stop generating after a lease, not after 300 ms, and the longest lookahead leaves 50 ms of margin, not 150 | Both follow the design, and are weaker. The 300 ms came from the old engine's throttle on unacknowledged reports. The pool's test now allows nothing beyond the lease, and finds a controller that ignores it |
 | The throttle's test was deleted | The open finding above |
 
 ## What held

@@ -1,10 +1,12 @@
 """When the replicas of a dead host move to a spare host, and when they stay."""
 
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from qlease.catalog.controllers.map_changes import MapController
 from qlease.cluster import changes
 from qlease.cluster.deployment.hosts import _update_plan
 from qlease.cluster.deployment.inventory import Host
@@ -47,6 +49,15 @@ def plan_after(cluster_map, host_silences_s, removed=(), **catalog_fields):
 
 def list_nodes(cluster_map, host):
     return {name for name in cluster_map.list_node_names() if cluster_map.addresses[name].host == host}
+
+
+def list_nodes_after_tick(cluster_map, is_settled):
+    """Return the nodes that must run once the catalog's leader has the groups' reports."""
+    maps, report = SimpleNamespace(current=cluster_map), SimpleNamespace(is_settled=is_settled)
+    groups = {get_group_name(group[0]): report for group in cluster_map.list_replica_groups()}
+    propose_map = partial(setattr, maps, "current")
+    MapController._stop_outgoing_replicas(SimpleNamespace(maps=maps, _list_groups=groups.copy, propose_map=propose_map))
+    return maps.current.list_node_names()
 
 
 def test_dead_host_is_replaced_after_five_minutes_by_a_spare_of_its_failure_domain():
@@ -104,7 +115,8 @@ def test_repair_during_a_change_replaces_the_replicas_in_both_layouts():
     change = MapChange("test", "switching", cluster_map.layout.resize_coordinators(3))
     repaired = plan_after(replace(cluster_map, change=change), {"host-2": 300})
     assert not any("catalog-c2" in layout.list_replicas() for layout in repaired.list_layouts())
-    assert "catalog-c2" in repaired.outgoing_replicas
+    assert "catalog-c2" in list_nodes_after_tick(repaired, is_settled=False)
+    assert "catalog-c2" not in list_nodes_after_tick(repaired, is_settled=True)
 
 
 def test_change_that_waits_for_new_nodes_on_a_dead_host_gets_them_on_the_spare():
@@ -115,6 +127,8 @@ def test_change_that_waits_for_new_nodes_on_a_dead_host_gets_them_on_the_spare()
     repaired = plan_after(starting, {"host-2": 300})
     assert {"catalog-c2r1", "ledger-1-c2r1", "ledger-2-c2"} <= list_nodes(repaired, "idle-0")
     assert not any("catalog-c2" in layout.list_replicas() for layout in repaired.list_layouts())
+    assert "catalog-c2" in list_nodes_after_tick(repaired, is_settled=False)
+    assert "catalog-c2" not in list_nodes_after_tick(repaired, is_settled=True)
 
 
 def test_dead_host_is_removed_once_its_plain_spare_has_joined_its_failure_domain():

@@ -2,6 +2,7 @@
 
 import pytest
 
+from qlease.devices.region.control import Controller
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Submission
 from qlease.model.testbed import ProcessorOverride, TestbedSpec, build_grid_links
@@ -107,13 +108,20 @@ def test_slow_disks_and_networks_change_no_storage_time(delays):
     assert list_storage_times_ms(**delays) == list_storage_times_ms()
 
 
-def test_links_stop_generating_when_the_leases_of_a_shard_that_is_down_lapse():
+def count_traces_after_the_leases_lapse():
+    """Return how many trace records the workers add once their shard has been down for `lease_duration_ms`."""
     cluster = create_pool_cluster()
     submit_mirror_program(cluster, gate_count=400)
     wait_for_results(cluster, cluster.jobs[0], 10 * SECOND)
     for replica in cluster.groups[1]:
         cluster.crash_node(replica)
-    cluster.simulator.run_for(round(cluster.layout.settings.lease_duration_ms) * MILLISECOND + 50 * MILLISECOND)
-    trace_count = len(cluster.traces)
+    cluster.simulator.run_for(round(cluster.layout.settings.lease_duration_ms) * MILLISECOND)
+    assert (trace_count := len(cluster.traces))
     cluster.simulator.run_for(500 * MILLISECOND)
-    assert len(cluster.traces) == trace_count > 0
+    return len(cluster.traces) - trace_count
+
+
+def test_links_stop_generating_when_the_leases_of_a_shard_that_is_down_lapse(monkeypatch):
+    assert count_traces_after_the_leases_lapse() == 0
+    monkeypatch.setattr(Controller, "_is_leased", lambda self, expires_ns: True)
+    assert count_traces_after_the_leases_lapse() > 0

@@ -14,6 +14,8 @@ from tests.raft.harness import SMALL_LIMITS
 from tests.raft.random_faults import VoterRecordRun
 from tests.raft.recovery_faults import RecoveryRun, run_campaign
 
+FIRST_LEARNER_PARTITION_SEED = 1_000_000
+
 
 def count_domains(names):
     return len(set(map(get_failure_domain, names)))
@@ -149,6 +151,28 @@ class MembershipRun(VoterRecordRun):
         self.counts["committed configurations"] += len(self.group.committed_configurations)
 
 
+class LearnerPartitionRun(MembershipRun):
+    """Also cuts a leader and its learners off from the other voters. `cut_links` almost never draws that partition."""
+
+    def list_faults(self):
+        return super().list_faults() | {self.isolate_leader_with_learners: 6}
+
+    def isolate_leader_with_learners(self, name):
+        group = self.group
+        self.restore_service(None)
+        self.resize_group(name)
+        if group.run_until(self.list_leader_and_learners, 500):
+            leader_name, *learners = self.list_leader_and_learners()
+            group.isolate(leader_name, *learners)
+            group.run_until(lambda: group.find_leader() and group.find_leader().name != leader_name, 500)
+
+    def list_leader_and_learners(self):
+        """Return no names unless the leader has learners."""
+        leader = self.group.find_leader()
+        learners = leader.replica.membership.configuration.learners if leader else ()
+        return learners and (leader.name, *learners)
+
+
 class MembershipRecoveryRun(MembershipRun, RecoveryRun):
     """Backups are taken during changes, and restored to whichever members the group has by then."""
 
@@ -176,6 +200,8 @@ class MembershipRecoveryRun(MembershipRun, RecoveryRun):
 
 
 def create_run(seed):
+    if seed >= FIRST_LEARNER_PARTITION_SEED:
+        return LearnerPartitionRun(seed)
     return (MembershipRecoveryRun if seed % 7 == 0 else MembershipRun)(seed)
 
 

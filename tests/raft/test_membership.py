@@ -15,7 +15,8 @@ from tests.expected_failures import expect_failure
 from tests.raft.changing_group import ChangingGroup
 from tests.raft.disks import back_up_disks, restore_disk
 from tests.raft.harness import SMALL_LIMITS
-from tests.raft.membership_faults import create_run
+from tests.raft.membership_faults import FIRST_LEARNER_PARTITION_SEED, create_run
+from tests.raft.random_faults import find_safety_violation
 
 
 def start_group(size=3, command_count=3, **options):
@@ -312,3 +313,10 @@ def test_learners_complete_no_majority(monkeypatch):
     assert not commit_beside_learners()
     monkeypatch.setattr(Replica, "has_quorum", lambda self, names: 2 * len(names) > len(self.voters))
     assert commit_beside_learners()
+
+
+def test_random_runs_detect_a_majority_that_includes_learners(monkeypatch):
+    seeds = range(FIRST_LEARNER_PARTITION_SEED, FIRST_LEARNER_PARTITION_SEED + 40)
+    assert all(create_run(seed).run().acknowledged for seed in seeds[:4])
+    monkeypatch.setattr(Replica, "has_quorum", lambda self, names: 2 * len(names) > len(self.voters))
+    assert find_safety_violation(map(create_run, seeds))

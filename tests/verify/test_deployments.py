@@ -72,6 +72,7 @@ def test_host_that_dies_before_its_added_shard_starts_is_replaced_and_the_change
     cluster.lose_host("host-2")
     assert cluster.simulator.wait_until(lambda: not deployment.pending_count, TIMEOUT_NS)
     assert list_replica_hosts(cluster) == {"host-0", "host-1", "added-0"} and cluster.layout.shard_count == 2
+    assert {"catalog-c2", "ledger-0-c2"}.isdisjoint(cluster.cluster_map.list_node_names())
 
 
 def test_outgoing_leader_hands_over_only_to_a_restarted_replica_that_votes_again():
