@@ -116,7 +116,8 @@ def count_traces_after_the_leases_lapse():
     for replica in cluster.groups[1]:
         cluster.crash_node(replica)
     cluster.simulator.run_for(round(cluster.layout.settings.lease_duration_ms) * MILLISECOND)
-    assert (trace_count := len(cluster.traces))
+    trace_count = len(cluster.traces)
+    assert trace_count > 0
     cluster.simulator.run_for(500 * MILLISECOND)
     return len(cluster.traces) - trace_count
 

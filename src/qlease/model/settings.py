@@ -89,7 +89,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     # Workers record what their devices did in their data directories, so that the audit can catch a herald or a use
     # that the ledger never saw. It is off because the files cost CPU time and grow without bound; turn it on for
-    # fault tests and audited runs. See journal/fault-simulation.md.
+    # fault tests and audited runs. It changes only while the cluster is stopped. See journal/fault-simulation.md.
     trace: bool = False
 
     @property

@@ -71,7 +71,7 @@ def lock_directory(directory: ClusterDirectory) -> BinaryIO:
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         file.close()
-        raise ConflictError(f"a cluster is already running in {directory.path}") from None
+        raise ConflictError(f"a cluster is already running in {directory.path}; `cluster down` stops it") from None
     return file
 
 
