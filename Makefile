@@ -2,18 +2,28 @@
 PYTHON ?= $(shell /usr/bin/python3 -c "import ensurepip, tomllib" 2>/dev/null && echo /usr/bin/python3 || echo python3)
 BIN := .venv/bin
 PIP_INSTALL := $(BIN)/pip install --quiet --no-compile --constraint requirements.lock
+COMPILE_KERNELS := from qlease.devices.kernel.compilation import compile_kernels; compile_kernels()
 # pip compiles no bytecode, so the first import must cache it. Otherwise imports take three times as long in every process.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: run test test-lowest lint docs install lock
+.PHONY: run test kernel bytecode test-lowest lint docs install lock
 
 run: .venv/product
 	$(BIN)/qlease run examples/grover.qasm
 
 # Tests that start clusters run apart from the CPU-bound ones, which would otherwise delay their timers.
-test: lint .venv/libraries
-	$(BIN)/pytest -m "not cluster" --numprocesses $$(nproc) --maxprocesses 24 --dist worksteal
-	$(BIN)/pytest -m cluster --numprocesses $$(( ($$(nproc) + 7) / 8 )) --dist loadfile
+# Each has four cores, which is twice what it must pass with. A worker of the others needs up to 2 GiB.
+test: .venv/libraries
+	$(MAKE) --jobs 3 --output-sync --no-print-directory lint kernel bytecode
+	$(BIN)/pytest -m "not cluster" --numprocesses $$(nproc) --maxprocesses 32 --dist worksteal $(PYTEST_OPTIONS)
+	$(BIN)/pytest -m cluster --numprocesses $$(( $$(nproc) < 8 ? 1 : $$(nproc) / 4 )) --dist loadgroup $(PYTEST_OPTIONS)
+
+# These two fill caches that every worker of pytest would otherwise fill at the same time. The tests report any error of collection.
+kernel: install
+	$(BIN)/python -c "$(COMPILE_KERNELS)"
+
+bytecode: .venv/libraries
+	$(BIN)/pytest --collect-only -qq --disable-warnings >/dev/null || true
 
 lint: install
 	$(BIN)/ruff check .
@@ -34,7 +44,7 @@ $(BIN)/pip:
 # The kernel compiles while pip installs the other dependencies. If that fails, the first cluster compiles it.
 .venv/product: pyproject.toml requirements.lock | $(BIN)/pip
 	$(PIP_INSTALL) msgspec numba platformdirs zstandard
-	PYTHONPATH="$(CURDIR)/src" $(BIN)/python -c "from qlease.devices.kernel.compilation import compile_kernels; compile_kernels()" & \
+	PYTHONPATH="$(CURDIR)/src" $(BIN)/python -c "$(COMPILE_KERNELS)" & \
 	$(PIP_INSTALL) --editable . && wait
 	touch $@
 
