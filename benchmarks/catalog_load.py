@@ -15,7 +15,7 @@ import json
 import pstats
 import statistics
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from random import Random
 from types import NoneType
 
@@ -29,7 +29,6 @@ from qlease.catalog.status import ClusterStatus
 from qlease.cluster.node.garbage import YOUNG_OBJECT_COUNT
 from qlease.cluster.options import build_default_settings
 from qlease.compiler.pipeline import compile_submission
-from qlease.gateway.monitoring.health import compute_shard_list_age_s
 from qlease.gateway.options import GatewayLimits
 from qlease.gateway.submission.programs import PRECHECK_DURATION_S
 from qlease.ledger.memory import estimate_state_bytes
@@ -57,6 +56,7 @@ USER_COUNT = 2000
 GATEWAYS_PER_COORDINATOR = 13
 SAMPLER_COUNT = 35
 DEMAND_COUNT = 600
+MIN_LARGE_OPERATION_COUNT = 1000
 # Under load, a program takes this multiple of its nominal duration.
 CONTENTION_FACTOR = 3
 WARM_UP_S, WINDOW_S, FAILURE_WINDOW_S = 8, 4, 20
@@ -323,11 +323,12 @@ class ModelCluster:
         self.layout = layout
         self.simulator = simulator = Simulator(1, 1300_000)
         self.counts = Counter()
-        self.latencies_ns = []
+        self.latencies_ns = defaultdict(list)
         self._schedulers = SchedulerChooser()
         self.dead_workers = set()
         self._failed_ns = 0
         self._slowdown = slowdown
+        self._credential_version = None
         self.catalog = self.layout.list_catalog_replicas()
         self.shards = [ModelShard(self, index) for index in range(shard_count)]
         for name in self.catalog:
@@ -386,27 +387,31 @@ class ModelCluster:
                 shard.update_run(program)
 
     async def refresh_credentials(self):
-        """Play one gateway's authenticator."""
+        """Play one gateway's authenticator, with the requests that accompany its refresh."""
         credentials = catalog_api.Credentials(b"", {})
         while True:
+            for request in (
+                catalog_api.ListUnreachableShards(),
+                catalog_api.GetExcludedDevices(),
+            ):
+                self.client.start_task(self.client.call(self.catalog, request, msgspec.Raw))
             request = catalog_api.GetCredentials(credentials.digest)
             update = await self.client.call(self.catalog, request, catalog_api.Credentials | None)
             credentials = credentials.apply_update(update)
+            self._credential_version = credentials.version
             await self.client.sleep(CREDENTIAL_INTERVAL_NS)
-
-    async def refresh_shard_list(self):
-        while True:
-            await self.client.call(self.catalog, catalog_api.ListUnreachableShards(), list[int])
-            await self.client.sleep(round(compute_shard_list_age_s(self.layout) * SECOND))
 
     async def submit_program(self, program):
         try:
             if self.simulator.time_ns - self._refused_ns < PRECHECK_DURATION_S * SECOND:
                 await self._call_scheduler(catalog_api.CheckAdmission(program.user), NoneType)
-            request = catalog_api.AdmitProgram(program.id, program.user, program.demand)
+            request = catalog_api.AdmitProgram(
+                program.id, program.user, program.demand, None, 0, self._credential_version
+            )
             sent_ns = self.simulator.time_ns
             placement = await self._call_scheduler(request, ledger_api.PlaceProgram | None)
-            self.latencies_ns.append(self.simulator.time_ns - sent_ns)
+            size = "large" if program.demand.operation_count >= MIN_LARGE_OPERATION_COUNT else "small"
+            self.latencies_ns[size].append(self.simulator.time_ns - sent_ns)
         except ProgramRefusedError as error:
             self._refused_ns = self.simulator.time_ns
             self.refused_count += 1
@@ -490,9 +495,9 @@ def measure_window(cluster, duration_s):
         f"{[round(100 * item.busy_ns / SECOND / duration_s) for item in environments]}; per second",
         {name: round(count / duration_s) for name, count in sorted((totals | counts).items())},
     )
-    if len(cluster.latencies_ns) > 1:
-        percentiles_ms = [value / MILLISECOND for value in statistics.quantiles(cluster.latencies_ns, n=100)]
-        print(f"admission takes {percentiles_ms[49]:.0f} ms at the median, and {percentiles_ms[98]:.0f} ms at p99")
+    for size, latencies_ns in sorted(cluster.latencies_ns.items()):
+        percentiles_ms = np.percentile(latencies_ns, [50, 90, 99]) / MILLISECOND
+        print(f"admission of {size} programs: median, p90 and p99 of {percentiles_ms.round().tolist()} ms")
     return statistics.mean(running_counts)
 
 
@@ -536,7 +541,6 @@ def main():
     cluster.client.start_task(cluster.poll_status())
     for _ in cluster.layout.list_gateways():
         cluster.client.start_task(cluster.refresh_credentials())
-        cluster.client.start_task(cluster.refresh_shard_list())
     gc.freeze()
     # As in a busy node, only young collections run.
     gc.set_threshold(YOUNG_OBJECT_COUNT, 2**31 - 1, 2**31 - 1)

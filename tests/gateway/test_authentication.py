@@ -7,10 +7,11 @@ import pytest
 
 from qlease.gateway.backend import Backend
 from qlease.gateway.middleware.authentication import Authenticator
+from qlease.gateway.monitoring.health import HealthMonitor
 from qlease.gateway.options import GatewayLimits
 from qlease.model.errors import AuthenticationError, UnavailableError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
-from qlease.protocol.catalog_api import GetCredentials, User
+from qlease.protocol.catalog_api import GetCredentials, ListUnreachableShards, User
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import GetMinCredentialVersions, ListPrograms
 from qlease.protocol.tokens import hash_token
@@ -199,5 +200,22 @@ def test_isolated_gateway_refuses_a_revoked_token_after_the_refresh_interval():
         cache.cluster.token_hashes["alice"] = None
         (outcome,) = await asyncio.gather(cache.authenticate_alice(2), return_exceptions=True)
         assert isinstance(outcome, AuthenticationError | UnavailableError)
+
+    asyncio.run(run_scenario(TokenCache()))
+
+
+def test_submission_gets_its_lists_without_waiting_while_the_next_ones_are_fetched():
+    async def run_scenario(cache):
+        health = HealthMonitor(Backend(Layout(BUILT_IN_TESTBEDS["small"], (0,), (0,)), cache.cluster, 10), 60.0)
+        cache.authenticator.on_refresh = health.prefetch_lists
+        await cache.authenticate_alice()
+        assert len(cache.cluster.list_requests(ListUnreachableShards)) == 1
+        assert not await health.is_shard_unreachable(0)
+        cache.cluster.interceptors[ListUnreachableShards] = lambda request: asyncio.Event().wait()
+        await cache.authenticate_alice(cache.limits.token_refresh_s)
+        assert len(cache.cluster.list_requests(ListUnreachableShards)) == 2
+        # A coroutine that returns from its first step has not waited.
+        with pytest.raises(StopIteration):
+            health.is_shard_unreachable(0).send(None)
 
     asyncio.run(run_scenario(TokenCache()))

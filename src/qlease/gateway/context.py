@@ -46,7 +46,7 @@ from qlease.model.errors import (
     UnavailableError,
 )
 from qlease.model.program import FIRST_ATTEMPT_HEADER
-from qlease.protocol.catalog_api import User
+from qlease.protocol.catalog_api import SCHEDULER_LEASE_S, User
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import ListPrograms
@@ -72,7 +72,8 @@ class Gateway:
         limits = self.limits = options.limits
         self.backend = Backend(layout, client, limits.backend_timeout_s)
         self.authenticator = Authenticator(self.backend, limits)
-        self.health = HealthMonitor(self.backend)
+        self.health = HealthMonitor(self.backend, limits.token_refresh_s)
+        self.authenticator.on_refresh = self.health.prefetch_lists
         self.lister = ProgramLister(self.backend, self.health)
         self.program_index = ProgramIndex(self.backend, self.lister)
         self.summaries = SummaryEncoder()
@@ -102,6 +103,13 @@ class Gateway:
         self.urls, self.headers = urls, ResponseHeaders(urls)
         self.steps = StepCollector(cluster_map.layout, self.options.probe_client)
         self.nodes = NodeMonitor(cluster_map.layout, self.health, self.options.probe_client)
+
+    async def wait_for_cached_copies(self) -> None:
+        """Return once every gateway and regional scheduler acts on the catalog's changes from before this call.
+
+        The records of the early admissions that preceded those changes have a second lease to commit.
+        """
+        await asyncio.sleep(max(self.limits.token_refresh_s, 2 * SCHEDULER_LEASE_S))
 
     async def answer_read(self, request: AggregatedRead) -> object:
         match request:

@@ -13,6 +13,9 @@ from qlease.model.program import Demand
 # An admission whose program has not appeared in its shard this long after its last renewal is released. If it appears
 # later, it is adopted.
 ADMISSION_LAPSE_S = 3.0
+# A region's scheduler may admit a short program *early*, which is before its record commits, for this long after
+# it has sent a batch that has since committed. No successor is assigned that soon after a call.
+SCHEDULER_LEASE_S = 0.4
 
 
 class User(msgspec.Struct, frozen=True):
@@ -138,6 +141,8 @@ class AdmitProgram(CatalogRequest, frozen=True):
 
     The admission lapses unless the program then appears in its shard, or `RenewAdmissions` names it.
     `memory_bytes` is what the program takes in each replica of that shard.
+    A `credential_version` permits an early admission. The caller has verified the token at that `Credentials.version`,
+    knows of no earlier request for `program_id`, and has the shard check the token again.
     """
 
     program_id: str
@@ -145,6 +150,7 @@ class AdmitProgram(CatalogRequest, frozen=True):
     demand: Demand
     caller_token_hash: bytes | None = None
     memory_bytes: int = 0
+    credential_version: int | None = None
 
 
 class BatchMember(msgspec.Struct, frozen=True, array_like=True):

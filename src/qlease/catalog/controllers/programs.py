@@ -107,6 +107,10 @@ class ProgramReconciler(abc.ABC):
         `on_error` gets a refusal, or None if the request must be repeated.
         """
 
+    def admit_early(self, program: ScheduledProgram, credential_version: int) -> bool:
+        """Like `commit_admission` if `program` can be admitted before its record commits. Return whether it was."""
+        return False
+
     def request_dispatch(self) -> None:
         self.needs_dispatch = True
 

@@ -205,6 +205,10 @@ class Scheduler:
                 reply.fail(error)
 
         def commit_programs(_: object) -> None:
+            version = request.credential_version if isinstance(request, AdmitProgram) else None
+            if version is not None and reconciler.admit_early(programs[0], version):
+                send_placements()
+                return
             # The later programs of a batch are placed while its admission commits, so they are in the next entry.
             read_again = functools.partial(reconciler.read_records, send_placements, lambda: reply.redirect(None))
             on_commit = read_again if len(programs) > 1 else send_placements

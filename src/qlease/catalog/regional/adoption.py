@@ -8,6 +8,7 @@ from qlease.catalog.state.entry import CatalogEntry
 from qlease.catalog.state.machine import CatalogState, encode_command
 from qlease.catalog.state.regions import AdoptRecord
 from qlease.model.time_units import MICROSECOND, SECOND
+from qlease.protocol.catalog_api import ADMISSION_LAPSE_S
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import LostProgram, ProgramDemand, ProgramProgress
 from qlease.protocol.scheduler_choice import find_home_region
@@ -26,8 +27,17 @@ class OrphanMonitor:
         self._unknown_ids: list[set[str]] = [set() for _ in range(layout.shard_count)]
 
     def handle_status(self, shard: ShardFollower) -> None:
-        """A scheduler may have seen a program end after this status was built, so only the next proves an orphan."""
-        unknown_ids = {program_id for program_id in shard.programs if program_id not in self._state.programs}
+        """A scheduler may have seen a program end after this status was built, so only the next proves an orphan.
+
+        The record of an early admission follows its placement, whose version is the log time of that admission.
+        """
+        time_us = self._replica.read_log_time() // MICROSECOND
+        lapse_us = 1e6 * ADMISSION_LAPSE_S * max(self._layout.testbed.time_scale, 1.0)
+        unknown_ids = {
+            program_id
+            for program_id, progress in shard.programs.items()
+            if program_id not in self._state.programs and abs(time_us - progress.placement_version) > lapse_us
+        }
         for program_id in sorted(unknown_ids & self._unknown_ids[shard.index]):
             shard.fetch_demand(program_id, functools.partial(self._adopt_program, shard))
         self._unknown_ids[shard.index] = unknown_ids

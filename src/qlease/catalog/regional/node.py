@@ -56,6 +56,7 @@ class SchedulerNode:
     def __init__(self, environment: Environment, layout: Layout, has_real_hosts: bool = False) -> None:
         self.environment = environment
         self.scheduler: Scheduler | None = None
+        self.is_map_changing = False
         self._has_real_hosts = has_real_hosts
         self._tick_count = self._report_count = 0
         # The active node, if it has not answered this standby's last probe.
@@ -66,6 +67,7 @@ class SchedulerNode:
         self._load_layout(layout)
 
     def apply_map(self, cluster_map: ClusterMap) -> None:
+        self.is_map_changing = cluster_map.change is not None
         if (layout := cluster_map.get_node_layout(self.environment.name)) != self._layout:
             self._close_session()
             self._load_layout(layout)

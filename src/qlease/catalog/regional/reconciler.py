@@ -3,6 +3,10 @@
 A program that spans regions passes through their queues in ascending order. Each starts it as foreign and hands its
 record to the next, and the last commits the placement. It waits only for a higher region than those it holds, so no
 cycle forms. A new deadline waits nowhere: each region admits it at once, or it is refused.
+
+A short program that starts at once in this region alone is admitted *early*: its gateway gets the placement before the
+record commits, because the log has nothing to decide about it. If the record is lost, the program finishes without one
+or is adopted. See journal/early-admissions.md.
 """
 
 from collections.abc import Callable, Mapping, Sequence
@@ -32,6 +36,7 @@ from qlease.protocol.catalog_api import User
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import PlaceProgram, ProgramDemand
 from qlease.protocol.node import Environment
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.runtime.rpc.client import RequestClient
 from qlease.scheduler.admission.conditions import MIN_RETRY_AFTER_S, build_refusal
 from qlease.scheduler.performance.network import IntArray, Network
@@ -41,6 +46,8 @@ from qlease.scheduler.reservations.program import ScheduledProgram
 
 # A program that has waited this long may move to a region without a queue.
 _MIN_WAIT_S = 0.5
+# Even on loaded links, a program with this duration on an idle testbed ends within `ADMISSION_LAPSE_S`.
+_MAX_EARLY_DURATION_S = 0.25
 
 
 class _AwaitedAdmission(NamedTuple):
@@ -68,7 +75,7 @@ class RegionalReconciler(ProgramReconciler):
         self._session = session
         self._region = session.region
         self._max_queued_count = self.dispatcher.capacity.compute_share(layout.settings.max_queued_programs)
-        # The last committed record of each program in the table. That of a foreign one has only its last placement.
+        # The last committed or early record of each program in the table. A foreign one's has only its last placement.
         self._records: dict[str, CatalogEntry] = {}
         # The last record of each that this scheduler has proposed or received.
         self._proposed: dict[str, CatalogEntry] = {}
@@ -128,6 +135,24 @@ class RegionalReconciler(ProgramReconciler):
         other_regions = sorted(set(plan.footprint.regions if plan else ()) - {self._region})
         change = AdmitRecords(records, token_hash, other_regions, self._max_queued_count)
         self._session.propose(change if records else None, handle_outcome, lambda: on_error(None))
+
+    def admit_early(self, program: ScheduledProgram, credential_version: int) -> bool:
+        layout, plan = self._layout, program.plan
+        is_local = program.is_running and plan is not None and plan.footprint.regions == (self._region,)
+        if not (
+            is_local
+            and layout.protocol_version >= RELEASE_0_8_VERSION
+            and program.id not in self._versions
+            and program.demand.deadline_s is None
+            and self.table.estimate_duration_s(program) <= _MAX_EARLY_DURATION_S * layout.testbed.time_scale
+            and self.table.get_user(program.user).max_active_programs is None
+            and self._session.holds_lease(credential_version)
+        ):
+            return False
+        self._store_record(record := self._address_record(program, self._build_first_record(program)))
+        self._follow_owners(program.id)
+        self._session.propose(AdmitRecords([record], None, [], self._max_queued_count, is_early=True))
+        return True
 
     def abort_admissions(self) -> None:
         for admission in self._awaited:

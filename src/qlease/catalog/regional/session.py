@@ -13,6 +13,7 @@ from qlease.catalog.regional.messages import (
 from qlease.catalog.state.machine import encode_command
 from qlease.catalog.state.regions import AdmissionOutcome, AdmitRecords, Change, RegionBatch
 from qlease.model.time_units import SECOND
+from qlease.protocol.catalog_api import SCHEDULER_LEASE_S
 from qlease.protocol.layout import Layout, get_node_index
 from qlease.protocol.node import Environment
 from qlease.runtime.rpc.client import RequestClient
@@ -25,6 +26,9 @@ _MAX_BATCH_RECORD_COUNT = 256
 
 
 class SessionListener(Protocol):
+    # The session may end with the change, which would lose the records of its last early admissions.
+    is_map_changing: bool
+
     def build_report(self) -> RegionReport | None: ...
 
     def handle_update(self, update: RegionUpdate, changes: list[tuple[Change, AdmissionOutcome | None]]) -> None:
@@ -63,10 +67,20 @@ class RegionSession:
         self._call_id: int | None = None
         self._updated_ns = self._due_ns = self._first_call_ns = environment.read_clock() + delay_ns
         self._time_ns = 0
+        # When the call in flight was first sent, and the last one whose batch has committed.
+        self._sent_ns = self._due_ns
+        self._lease_start_ns: int | None = None
 
     @property
     def silence_ns(self) -> int:
         return self._environment.read_clock() - self._updated_ns
+
+    def holds_lease(self, credential_version: int) -> bool:
+        """Return whether the last update is at most `SCHEDULER_LEASE_S` out of date, and has `credential_version`."""
+        if self._lease_start_ns is None or self._last_update is None or self._listener.is_map_changing:
+            return False
+        age_ns = self._environment.read_clock() - self._lease_start_ns
+        return age_ns < SCHEDULER_LEASE_S * SECOND and self._last_update.user_version == credential_version
 
     def read_log_time(self) -> int:
         """Return an estimate that never decreases."""
@@ -91,7 +105,7 @@ class RegionSession:
         now_ns = self._environment.read_clock()
         if self._call_id is None and now_ns >= self._due_ns:
             self._due_ns = now_ns + round((SYNC_INTERVAL_NS if self.epoch else STANDBY_INTERVAL_NS) * self._time_scale)
-            self._request = self._build_request()
+            self._request, self._sent_ns = self._build_request(), now_ns
             self._send_request()
         return self._due_ns if self._call_id is None else now_ns + STANDBY_INTERVAL_NS
 
@@ -151,6 +165,11 @@ class RegionSession:
     def _accept_update(self, update: RegionUpdate) -> None:
         if self._last_update is None:
             self.request_sync()
+        elif self._in_flight:
+            self._lease_start_ns = self._sent_ns
+        elif update.user_version != self._last_update.user_version:
+            # A response without a batch may come from a deposed leader.
+            self._lease_start_ns = None
         self.epoch, self._last_update, self._updated_ns = update.epoch, update, self._environment.read_clock()
         committed, self._in_flight, outcomes = self._in_flight, [], iter(update.outcomes)
         results = [next(outcomes) if isinstance(pending.change, AdmitRecords) else None for pending in committed]

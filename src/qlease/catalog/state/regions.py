@@ -25,12 +25,14 @@ class AdmitRecords(_Change, frozen=True):
     """Add those `records` of one user whose IDs are new, or none of them.
 
     They will also wait in `other_regions`, so the user must have capacity there in a queue of `max_queued_count`.
+    A program that `is_early` was admitted while its user had no quota, so a later quota does not refuse it.
     """
 
     records: list[CatalogEntry]
     caller_token_hash: bytes | None
     other_regions: list[int]
     max_queued_count: int
+    is_early: bool = False
 
 
 class UpdateRecord(_Change, frozen=True):
@@ -189,7 +191,7 @@ class RegionTable:
             raise UnavailableError("the regions are still deciding on an earlier request for this program")
         records = [record for record in change.records if record.program_id not in programs]
         quota, count = administration.users.get(user, User(user)).max_active_programs, self._counts[user]
-        if records and quota is not None and count + len(records) > quota:
+        if records and not change.is_early and quota is not None and count + len(records) > quota:
             message = f"quota: user {user} has {count} unfinished programs, and max_active_programs is {quota}"
             raise OverloadedError(message, _RETRY_AFTER_S, "quota")
         for other_region in change.other_regions if records else ():

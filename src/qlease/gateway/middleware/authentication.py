@@ -46,6 +46,8 @@ class Authenticator:
     def __init__(self, backend: Backend, limits: GatewayLimits, read_clock: Callable[[], float] = time.monotonic):
         # Runs with each refresh of the credentials, which fails if this does.
         self.refresh_map: Callable[[], Awaitable[None]] | None = None
+        # Runs at the start of each refresh.
+        self.on_refresh: Callable[[], None] = lambda: None
         self._backend = backend
         self._limits = limits
         self._read_clock = read_clock
@@ -150,6 +152,7 @@ class Authenticator:
 
     async def _fetch_credentials(self) -> Credentials:
         known, started_at, task = self._credentials, self._read_clock(), asyncio.current_task()
+        self.on_refresh()
         try:
             call = self._backend.call_catalog(GetCredentials(known.digest), Credentials | None)
             update = await call if self.refresh_map is None else (await asyncio.gather(call, self.refresh_map()))[0]

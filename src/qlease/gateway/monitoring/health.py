@@ -9,9 +9,10 @@ import msgspec
 
 from qlease.catalog.status import ClusterStatus
 from qlease.gateway.backend import Backend, mark_exception_retrieved
+from qlease.gateway.options import GatewayLimits
 from qlease.model.errors import ConflictError, QleaseError, UnavailableError
 from qlease.protocol.catalog_api import ExcludedDevices, GetClusterStatus, GetExcludedDevices, ListUnreachableShards
-from qlease.protocol.layout import Layout, get_coordinator, get_node_index, get_role
+from qlease.protocol.layout import get_coordinator, get_node_index, get_role
 from qlease.protocol.low_disk import describe_low_disks
 from qlease.protocol.outage import StorageStatus, describe_group_outage, is_unwritable
 from qlease.protocol.versions import RELEASE_0_8_VERSION
@@ -23,12 +24,7 @@ MAX_STATUS_AGE_S = 0.1
 # Probing takes a request to every replica, so a large cluster's outcome is kept longer.
 MAX_AGE_PER_REPLICA_S = 0.004
 PROBE_TIMEOUT_S = 0.5
-MAX_SHARD_LIST_AGE_S = 1.0
-# Many gateways keep the list longer, so that together they ask the catalog's leader at most this often.
-MAX_SHARD_LISTS_PER_SECOND = 25
 SHARD_LIST_TIMEOUT_S = 0.25
-# The answer to a drain waits until every gateway's excluded devices are newer, so those are kept for a shorter time.
-_DEVICE_LIST_AGE_SHARE = 0.25
 
 
 class ReplicaHealth(msgspec.Struct, frozen=True, kw_only=True):
@@ -56,45 +52,55 @@ class SharedFetch(Generic[T]):
         self._max_age_s = max_age_s
         self._task: asyncio.Task[T] | None = None
         self._finished_at = 0.0
+        self._next_task: asyncio.Task[T] | None = None
 
     async def get_value(self, max_age_s: float | None = None) -> T:
         """A caller may accept a greater `max_age_s`."""
         loop, max_age_s = asyncio.get_running_loop(), max(max_age_s or 0.0, self._max_age_s)
         if self._task is None or (self._task.done() and loop.time() - self._finished_at > max_age_s):
-            self._task = loop.create_task(self._run_fetch(loop))
-            self._task.add_done_callback(mark_exception_retrieved)
-        return await asyncio.shield(self._task)
+            self._task = self._start_fetch()
+        return self._task.result() if self._task.done() else await asyncio.shield(self._task)
+
+    def prefetch_value(self) -> None:
+        """Start a fetch now. Until it ends, callers get the last outcome while that is recent enough."""
+        self._start_fetch()
 
     def invalidate(self) -> None:
-        self._task = None
+        self._task = self._next_task = None
+
+    def _start_fetch(self) -> asyncio.Task[T]:
+        if self._next_task is None:
+            loop = asyncio.get_running_loop()
+            self._next_task = loop.create_task(self._run_fetch(loop))
+            self._next_task.add_done_callback(mark_exception_retrieved)
+        return self._next_task
 
     async def _run_fetch(self, loop: asyncio.AbstractEventLoop) -> T:
+        task = asyncio.current_task()
         try:
             return await self._fetch()
         finally:
-            self._finished_at = loop.time()
-
-
-def compute_shard_list_age_s(layout: Layout) -> float:
-    return max(MAX_SHARD_LIST_AGE_S, len(layout.list_gateways()) / MAX_SHARD_LISTS_PER_SECOND)
-
-
-def compute_device_list_age_s(layout: Layout) -> float:
-    return _DEVICE_LIST_AGE_SHARE * compute_shard_list_age_s(layout)
+            if self._next_task is task:
+                self._task, self._next_task, self._finished_at = self._next_task, None, loop.time()
 
 
 class HealthMonitor:
-    """Asks only on demand, so an idle gateway sends nothing."""
+    """Asks only on demand, so an idle gateway sends nothing. A submission's lists are kept for `list_age_s`."""
 
-    def __init__(self, backend: Backend) -> None:
+    def __init__(self, backend: Backend, list_age_s: float = GatewayLimits.token_refresh_s) -> None:
         self._backend = backend
         self.cluster_status = SharedFetch(self._fetch_cluster_status)
         self._last_status: ClusterStatus | None = None
         replica_count = sum(map(len, backend.shard_replicas))
         self.replicas = SharedFetch(self._probe_replicas, max(MAX_AGE_PER_REPLICA_S * replica_count, MAX_STATUS_AGE_S))
-        self._unreachable_shards = SharedFetch(self._fetch_unreachable_shards, compute_shard_list_age_s(backend.layout))
-        self.excluded_devices = SharedFetch(self._fetch_excluded_devices, compute_device_list_age_s(backend.layout))
+        self._unreachable_shards = SharedFetch(self._fetch_unreachable_shards, list_age_s)
+        self.excluded_devices = SharedFetch(self._fetch_excluded_devices, list_age_s)
         self._last_excluded_devices = ExcludedDevices()
+
+    def prefetch_lists(self) -> None:
+        """Call this with each refresh of the credentials. The requests share its frame, and delay no submission."""
+        self._unreachable_shards.prefetch_value()
+        self.excluded_devices.prefetch_value()
 
     async def is_shard_unreachable(self, shard: int, include_congested: bool = False) -> bool:
         """Return whether the catalog says so now. Without its prompt answer, a shard counts as reachable."""

@@ -17,7 +17,7 @@ from qlease.gateway.context import Call, Route
 from qlease.gateway.middleware.bodies import decode_query
 from qlease.gateway.middleware.request_ids import choose_secret_key, derive_request_id
 from qlease.gateway.middleware.responses import build_json_response, join_json_objects
-from qlease.gateway.monitoring.health import MAX_STATUS_AGE_S, SharedFetch, compute_device_list_age_s
+from qlease.gateway.monitoring.health import MAX_STATUS_AGE_S, SharedFetch
 from qlease.gateway.monitoring.steps import METRICS_WINDOW_S
 from qlease.gateway.monitoring.summary import Summary, build_devices_response
 from qlease.model.errors import InvalidInputError, UnavailableError
@@ -124,8 +124,8 @@ async def set_drained(call: Call) -> web.Response:
     request = SetDrained(body.drained, body.processor, body.link, None, call.identity.token_hash, request_id=request_id)
     await call.gateway.backend.call_catalog(request, NoneType)
     call.gateway.health.cluster_status.invalidate()
-    # From then on, every gateway chooses default executions for the new routes.
-    await asyncio.sleep(compute_device_list_age_s(call.gateway.backend.layout))
+    # From then on, every gateway chooses default executions for the new routes, and no scheduler uses the old ones.
+    await call.gateway.wait_for_cached_copies()
     return build_json_response(body)
 
 

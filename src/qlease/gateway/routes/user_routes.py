@@ -1,6 +1,5 @@
 """Handlers for users and their tokens."""
 
-import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Annotated, Literal
@@ -79,9 +78,10 @@ async def update_user(call: Call) -> web.Response:
             User(name, **changes), None, call.identity.token_hash, tuple(changes), request_id=request_id
         )
         user = await _change_user(call, request)
-    if "max_stored_mib" in changes:
-        # The gateways enforce this quota, each from its copy of the users.
-        await asyncio.sleep(call.gateway.limits.token_refresh_s)
+    # The gateways enforce the first quota from their copies of the users. The second ends early admissions.
+    is_regional = call.gateway.backend.layout.has_regional_schedulers
+    if "max_stored_mib" in changes or (is_regional and "max_active_programs" in changes):
+        await call.gateway.wait_for_cached_copies()
     return build_json_response(user)
 
 

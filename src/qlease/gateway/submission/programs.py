@@ -380,8 +380,11 @@ class Submitter:
             compiled = await self.compile_body(body, attempt.request.layout)
         if has_waited and not is_large and (status := await self.find_program(attempt)):
             return status
-        token_hash = attempt.request.identity.token_hash
-        request = AdmitProgram(attempt.program_id, user.name, compiled.demand, token_hash, compiled.memory_bytes)
+        identity = attempt.request.identity
+        version = None if attempt.request.may_be_retry else identity.credential_version
+        request = AdmitProgram(
+            attempt.program_id, user.name, compiled.demand, identity.token_hash, compiled.memory_bytes, version
+        )
         async with self.storage_quotas.reserve_storage(user, [compiled]):
             admission = await self._request_admission(request)
             async with self.hold_admissions([attempt]):

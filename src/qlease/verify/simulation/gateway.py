@@ -39,6 +39,7 @@ class SimulatedGateway(AsyncRequestClient):
         self._authenticator = Authenticator(backend, limits, loop.time)
         queue = CompileQueue(2, limits, lambda _: None, loop.time)
         health = HealthMonitor(backend)
+        self._authenticator.on_refresh = health.prefetch_lists
         self._submitter = Submitter(backend, self._authenticator, health, queue, self._run_compiler, loop.time)
         self._stalls = StallMonitor(loop.time)
         loop.call_soon(lambda: loop.create_task(self._stalls.run()))
