@@ -166,6 +166,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [Reproducing the failures at scale](scale-failures.md)
 - [Measurements for the releases](release-measurements.md)
 - [Measuring the peers](peers.md)
+- [The run time of the tests](test-run-time.md)
 
 ## Independent checks
 

@@ -398,3 +398,11 @@ def test_demand_has_no_new_field_under_the_version_of_release_0_7():
     for version, expected in ((9, set()), (RELEASE_0_8_VERSION, {"repetition_count", "sequential_batch_id"})):
         programs = compile_batch(submission, Testbed(ION), 2, CompileContext(protocol_version=version), batch_id="1")
         assert msgspec.to_builtins(programs[1].demand).keys() & {"repetition_count", "sequential_batch_id"} == expected
+
+
+@expect_failure("the bound does not propagate errors through the circuit", "program.executions <")
+def test_circuit_whose_counts_are_uniform_gets_few_executions():
+    """Each bit is a fair coin, whatever the waits are."""
+    source = f"{HEADER} {'h q[0]; cx q[0], q[1];' * 100} reset q; h q; c = measure q;"
+    program = compile_submission(Submission(source, shots=10_000, partition=(0, 1), optimize=False), Testbed(PAIR))
+    assert program.executions < 10

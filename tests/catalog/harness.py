@@ -99,9 +99,11 @@ class FakeNode:
 class CatalogCluster:
     """Three catalog replicas. A worker heralds 100 pairs/s on each link; `worker_fields` overrides its status."""
 
-    def __init__(self, spec=BUILT_IN_TESTBEDS["small"], worker_count=4, **settings):
+    def __init__(self, spec=BUILT_IN_TESTBEDS["small"], worker_count=4, protocol_version=None, **settings):
         devices = assign_devices(Testbed(spec), worker_count)
         self.layout = Layout(spec, *devices, coordinator_count=3, settings=Settings(**settings))
+        if protocol_version is not None:
+            self.layout = msgspec.structs.replace(self.layout, protocol_version=protocol_version)
         self.simulator = Simulator(seed=1)
         self.replicas = self.layout.list_catalog_replicas()
         self.shard_name = self.layout.list_ledger_replicas(0)[0]

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.catalog.controllers.map_changes import MapController
-from qlease.cluster import changes
+from qlease.cluster import changes, membership
 from qlease.cluster.deployment.hosts import _update_plan
 from qlease.cluster.deployment.inventory import Host
 from qlease.cluster.deployment.placement import add_spare_hosts, allocate_address, place_new_nodes, vacate_host
@@ -155,3 +155,21 @@ def test_command_waits_for_a_repair_through_the_change_that_adds_its_spare(monke
     monkeypatch.setattr(changes, "fetch_map", lambda cluster: None)
     changes.wait_for_members(None, "resize --coordinators 5", changes.DEFAULT_WAIT)
     assert descriptions == []
+
+
+def test_earlier_of_two_spare_hosts_that_never_started_can_be_removed():
+    current = build_map(None, None)
+    config = SimpleNamespace(is_local=False, group_nodes_by_host=lambda: {"idle-0": ["spare-0"], "idle-1": ["spare-1"]})
+    cluster = SimpleNamespace(config=config, query_statistics=lambda names, timeout_s: {})
+    placed = changes._assign_addresses(cluster, current, vacate_host(current, "idle-0"))
+    assert list_nodes(placed, "idle-1") == {"spare-0"} and not list_nodes(placed, "idle-0")
+
+
+def test_lost_host_beside_waiting_replicas_is_refused_with_their_reason(monkeypatch):
+    cluster_map = build_map()
+    config = SimpleNamespace(group_nodes_by_host=dict, addresses=cluster_map.addresses, cluster_map=cluster_map)
+    cluster = SimpleNamespace(config=config, query_statistics=lambda names: {}, query_replicas=lambda names: {})
+    cluster.query_wait_reasons = lambda names: dict.fromkeys(names, "it was restored")
+    monkeypatch.setattr(membership, "SILENCE_TIMEOUT_S", -1)
+    with pytest.raises(ConflictError, match=r"catalog-c0 waits: it was restored.*replace-host.*force-recovery"):
+        list(membership.declare_host_lost(cluster, "host-2", 10))

@@ -9,10 +9,12 @@ from qlease.compiler.frame import is_parity
 from qlease.compiler.qasm import simplification
 from qlease.compiler.qasm.predicates import build_constant_predicate, combine_truths, compare_clbits, negate_truth
 from qlease.compiler.source import parse_source
+from qlease.model.errors import InvalidInputError
 from qlease.model.results import SamplingJob
 from qlease.sampler.circuit.conditions import evaluate_condition
 from qlease.sampler.sampling import sample_counts
 from tests.compiler.reference import QASM3
+from tests.expected_failures import expect_error
 from tests.sampler.circuits import assert_probabilities
 
 BIT_COUNT = 6
@@ -105,7 +107,10 @@ def test_majority_of_many_measured_bits(one_count, expected):
     assert key[-1] == expected
 
 
-@pytest.mark.parametrize("width", [*range(1, 18), 49, 60])
+WIDE_POPCOUNT = expect_error("only a loop stores its partial sums", InvalidInputError, "terms")
+
+
+@pytest.mark.parametrize("width", [*range(1, 18), 49, 60, pytest.param(80, marks=WIDE_POPCOUNT)])
 def test_popcount_of_measured_bits_matches_the_number_of_ones(width):
     circuit = parse_source(f"{QASM3}bit[{width}] r; bit c = popcount(r) > {width // 2};")
     ((_, condition),), random = circuit.computed_bits, Random(width)

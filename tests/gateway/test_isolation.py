@@ -39,6 +39,14 @@ def test_unread_listing_counts_toward_its_users_buffered_bytes(start_gateway):
     wait_until(lambda: gateway.state.buffers.total == 0)
 
 
+@expect_failure("a response is not charged once its change has committed", "gateway.state.buffers.total >")
+def test_unread_response_to_a_cancellation_counts_toward_its_users_buffered_bytes(gateway):
+    gateway.cluster.add_program("a" * 24, name="x" * 32 * MIB)
+    connection = gateway.send_raw(format_request("POST", f"/v1/programs/{'a' * 24}/cancel"))
+    assert connection.recv(12, socket.MSG_PEEK | socket.MSG_WAITALL) == b"HTTP/1.1 200"
+    assert gateway.state.buffers.total > 16 * MIB
+
+
 def test_idle_connection_does_not_keep_the_body_of_its_last_response(gateway):
     gateway.cluster.add_program("a" * 24, name="retained-name", state="completed")
     connection = gateway.send_raw(format_request("POST", f"/v1/programs/{'a' * 24}/cancel"))

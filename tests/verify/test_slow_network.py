@@ -9,6 +9,7 @@ from qlease.model.time_units import MICROSECOND, MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.scenario import SLOW_HOST_SETTINGS
+from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, delay_paths, submit_mirror_program, use_longest_report_interval
 
 MEASURED_NS = 6 * SECOND
@@ -91,3 +92,14 @@ def test_controller_that_is_too_far_from_the_coordinators_is_refused(delay_ms, l
     job = submit_mirror_program(cluster)
     assert cluster.run_until_done(5 * SECOND)
     assert isinstance(job.refusal, OverloadedError)
+
+
+@expect_failure("admission's round trips follow a rise slowly", "assert job.refusal or")
+def test_program_is_refused_or_completes_just_after_the_latency_has_passed_its_limit():
+    cluster = SimulatedCluster(build_layout(build_line_testbed(2), coordinator_count=1), 1)
+    cluster.run_until(MEASURED_NS)
+    delay_paths(cluster, ["worker-0"], [*cluster.layout.list_relays(), *cluster.groups[1]], 400)
+    cluster.simulator.run_for(2 * SECOND)
+    job = submit_mirror_program(cluster, (0, 1), gate_count=2)
+    cluster.run_until_done(10 * SECOND)
+    assert job.refusal or (job.is_done and job.status.state == "completed")

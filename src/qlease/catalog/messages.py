@@ -28,6 +28,12 @@ class LeaderHints(_Message, frozen=True):
     recent_refusals: list[Refusal] = []
 
 
+class MissingRefusals(_Message, frozen=True):
+    """The refusals that a follower has and its leader's hints lack, because that leader was restarted."""
+
+    refusals: list[Refusal]
+
+
 class ReplayRequest(_Message, frozen=True):
     """Asks a follower for the result of replaying an earlier release's log, which ends before `applied_index`."""
 
@@ -41,7 +47,7 @@ class ReplayResponse(_Message, frozen=True):
     is_exact: bool
 
 
-Message = LeaderHints | ReplayRequest | ReplayResponse
+Message = LeaderHints | MissingRefusals | ReplayRequest | ReplayResponse
 
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 

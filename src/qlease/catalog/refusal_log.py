@@ -22,6 +22,11 @@ class RefusalLog:
         """Return the refusals, newest first."""
         return list(reversed(self._refusals.values()))
 
+    def list_missing_refusals(self, known: Iterable[Refusal]) -> list[Refusal]:
+        """Return the refusals for whose user and resource `known` has none."""
+        keys = {(refusal.user, refusal.resource) for refusal in known}
+        return [refusal for key, refusal in self._refusals.items() if key not in keys]
+
     def add_refusal(self, user: str, resource: str, refused_at: float, message: str) -> None:
         previous = self._refusals.pop((user, resource), None)
         count = previous.count + 1 if previous else 1

@@ -11,6 +11,7 @@ from qlease.catalog.messages import (
     MAX_HINT_AGE_NS,
     LeaderHints,
     Message,
+    MissingRefusals,
     ReplayRequest,
     ReplayResponse,
     decode_message,
@@ -58,6 +59,7 @@ from qlease.protocol.layout_history import AdoptLayout, LayoutGuard, TestbedVers
 from qlease.protocol.ledger_api import GetWorkerStatus
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.ordering import GetChangeCount
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.raft.service import GetReplicaStatus, ReplicatedService
 from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.rpc.requests import Reply, encode_request
@@ -305,6 +307,11 @@ class CatalogService(ReplicatedService):
                 self._refusal_log.merge_refusals(message.recent_refusals)
                 self._store_hints(message)
                 self._contact_nodes(message)
+                missing = self._refusal_log.list_missing_refusals(message.recent_refusals)
+                if missing and self._layout.protocol_version >= RELEASE_0_8_VERSION:
+                    send_message(self.environment, sender, MissingRefusals(missing))
+            case MissingRefusals(refusals):
+                self._refusal_log.merge_refusals(refusals)
             case ReplayRequest() if self.replica.applied_index >= message.applied_index:
                 if (response := build_replay_response(self.state)) is not None:
                     send_message(self.environment, sender, response)

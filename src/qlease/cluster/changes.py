@@ -227,10 +227,12 @@ def _assign_addresses(cluster: ClusterHandle, current: ClusterMap, desired: Clus
     if cluster.config.is_local:
         return desired
     desired, nodes_by_host = place_new_nodes(current, desired), cluster.config.group_nodes_by_host()
+    # The last spares take the numbers of removed ones, and stay on their hosts.
+    renumbered_names = desired.layout.list_spares() if desired.layout.spare_count < current.layout.spare_count else ()
     moved_names = [
         name
         for name in desired.layout.list_node_names()
-        if name not in nodes_by_host.get(desired.addresses[name].host, ())
+        if name not in nodes_by_host.get(desired.addresses[name].host, ()) and name not in renumbered_names
     ]
     hosts = sorted({desired.addresses[name].host for name in moved_names} & nodes_by_host.keys())
     answers = cluster.query_statistics([name for host in hosts for name in nodes_by_host[host]], NODE_TIMEOUT_S)

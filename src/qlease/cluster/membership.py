@@ -58,6 +58,11 @@ def declare_host_lost(cluster: ClusterHandle, host: str, timeout_s: float) -> It
         leaderless = (group for group in groups if not any(statuses[n].leader for n in group if n in statuses))
         silent_names = [name for group in leaderless for name in group if name in names and name not in statuses]
         if silent_names and waited_s > SILENCE_TIMEOUT_S:
+            if reasons := cluster.query_wait_reasons(silent_names):
+                raise ConflictError(
+                    f"{min(reasons)} waits: {reasons[min(reasons)]}. A replica that has not joined its group cannot "
+                    f"declare {host} lost; use `cluster replace-host` or `cluster force-recovery`"
+                )
             raise ConflictError(
                 f"{host} is declared lost, but {', '.join(silent_names[:10])} do not answer either; start their hosts, "
                 "or declare those lost too, and then repeat this command"

@@ -251,6 +251,16 @@ def test_operator_reads_parts_of_registers(cluster, name):
     assert qlease.convert_counts(circuit, counts).get_counts(list(expected)) == {tuple(expected.values()): 1}
 
 
+@pytest.mark.parametrize(("outer_state", "inner_state"), BIT_PAIRS)
+def test_controlled_box_with_symbols_keeps_its_control_state_inside_another(cluster, outer_state, inner_state):
+    inner_box = boxes.QControlBox(Op.create(OpType.Ry, sympy.Symbol("t")), 1, inner_state)
+    outer_box = boxes.QControlBox(boxes.CircBox(Circuit(2).add_gate(inner_box, [0, 1])), 1, outer_state)
+    circuit = Circuit(3).H(0).H(1).add_gate(outer_box, [0, 1, 2]).measure_all()
+    (counts,) = cluster.submit_batch(circuit, {"t": [1]}, shots=200, ideal=True).result().counts
+    outcomes = set(qlease.convert_counts(circuit, counts).get_counts())
+    assert outcomes == {(*bits, bits == (outer_state, inner_state)) for bits in BIT_PAIRS}
+
+
 @pytest.mark.parametrize("control_state", range(4))
 def test_controlled_box_with_symbols_keeps_its_control_state(cluster, control_state):
     """pytket's `symbol_substitution` resets the control state of a `QControlBox` to all ones."""

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 import sympy
 from pytket import Circuit, OpType
-from pytket.circuit import Op, QControlBox, StatePreparationBox
+from pytket.circuit import CircBox, Op, QControlBox, StatePreparationBox
 from pytket.passes import AutoRebase, RemoveRedundancies
 
 from qlease.client.libraries.expressions import format_expression, is_polynomial
@@ -118,6 +118,16 @@ def _apply_operation(operation: Op, point: Point, state: Matrix) -> Matrix | Non
         return None
 
 
+def _substitute_commands(original: Circuit, point: Point) -> Circuit:
+    """Return a copy of `original`, which has no implicit swaps, in which each operation has the values of `point`."""
+    circuit, indices = Circuit(original.n_qubits), {qubit: index for index, qubit in enumerate(original.qubits)}
+    for command in original.get_commands():
+        if command.op.type != OpType.Barrier:
+            circuit.add_gate(_substitute_symbols(command.op, point), [indices[qubit] for qubit in command.qubits])
+    phase = sympy.sympify(original.phase)
+    return circuit.add_phase(float(phase.subs({symbol: point[str(symbol)] for symbol in phase.free_symbols})))
+
+
 def _substitute_symbols(operation: Op, point: Point) -> Op:
     if not operation.free_symbols():
         return operation
@@ -126,6 +136,8 @@ def _substitute_symbols(operation: Op, point: Point) -> Op:
         return QControlBox(
             _substitute_symbols(operation.get_op(), point), operation.get_n_controls(), operation.get_control_state()
         )
+    if isinstance(operation, CircBox) and not operation.get_circuit().has_implicit_wireswaps:
+        return CircBox(_substitute_commands(operation.get_circuit(), point))
     circuit = Circuit(operation.n_qubits).add_gate(operation, list(range(operation.n_qubits)))
     circuit.symbol_substitution({symbol: point[str(symbol)] for symbol in operation.free_symbols()})
     return circuit.get_commands()[0].op

@@ -1,6 +1,7 @@
 """Runs `raft.forced_recovery` on the groups of a real cluster."""
 
 import contextlib
+import socket
 import time
 from collections.abc import Collection, Mapping, Sequence
 from types import NoneType
@@ -18,6 +19,7 @@ from qlease.cluster.supervisor.control import NotRunningError, ProcessStatus
 from qlease.migrations.cluster.log_comparison import Verdict
 from qlease.model.errors import ConflictError, QleaseError, UnavailableError
 from qlease.model.time_units import MILLISECOND
+from qlease.protocol.cluster_map import Address
 from qlease.protocol.layout import get_group_name
 from qlease.raft.forced_recovery import ForcedRecovery
 from qlease.raft.messages import RecoveryOrder, RecoveryStatus
@@ -28,6 +30,8 @@ from qlease.storage.superblock import LEGACY_HISTORY, StartAction, draw_id
 START_TIMEOUT_S: Final = 120.0
 ORDER_TIMEOUT_S: Final = 30.0
 NODE_START_TIMEOUT_S: Final = 10.0
+# A replica of another host that accepts connections but misses queries is left out only after this long.
+SLOW_REPLICA_TIMEOUT_S: Final = 30.0
 # A salvage copies every record of the replica. The command can be repeated after this timeout.
 SALVAGE_TIMEOUT_S: Final = 3600.0
 POLL_INTERVAL_S: Final = 0.1
@@ -104,7 +108,7 @@ def _has_leader(statuses: Mapping[str, RecoveryStatus]) -> bool:
 
 def _wait_for_running_replicas(cluster: ClusterHandle, group: Sequence[str]) -> dict[str, RecoveryStatus]:
     """Return the statuses once the group has a leader, or each member that is known to run has answered."""
-    deadline = time.monotonic() + START_TIMEOUT_S
+    started_at = time.monotonic()
     while True:
         statuses = cluster.query_recovery_statuses(group)
         if _has_leader(statuses):
@@ -117,14 +121,24 @@ def _wait_for_running_replicas(cluster: ClusterHandle, group: Sequence[str]) -> 
             history_ids = (item.parent_history_id or item.history_id for item in statuses.values() if not item.is_blank)
             verdict = Verdict("verified", history_id=next(history_ids, LEGACY_HISTORY))
             IdentityChecker(cluster.directory, cluster.config).apply_verdict(name, verdict)
-        if not (running_names := [name for name in silent_names if name in processes and processes[name].pid]):
+        running_names = [name for name in silent_names if name in processes and processes[name].pid]
+        waited_s = time.monotonic() - started_at
+        remote_addresses = (cluster.config.addresses[name] for name in silent_names if name not in processes)
+        if not running_names and (waited_s >= SLOW_REPLICA_TIMEOUT_S or not any(map(_is_listening, remote_addresses))):
             return statuses
-        if time.monotonic() > deadline:
+        if running_names and waited_s > START_TIMEOUT_S:
             raise ConflictError(
                 f"{running_names[0]} runs but does not answer, and may have the most recent log. Repeat this once it "
                 "has started, or after `cluster stop-node`"
             )
         time.sleep(POLL_INTERVAL_S)
+
+
+def _is_listening(address: Address) -> bool:
+    """The kernel accepts a connection even while the process is too slow to answer."""
+    with contextlib.suppress(OSError), socket.create_connection((address.host, address.port), QUERY_TIMEOUT_S):
+        return True
+    return False
 
 
 def _run_recovery(cluster: ClusterHandle, recovery: ForcedRecovery, statuses: Mapping[str, RecoveryStatus]) -> None:

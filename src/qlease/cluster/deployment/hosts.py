@@ -72,7 +72,9 @@ def remove_host(cluster: ClusterHandle, name: str, wait: ChangeWait = DEFAULT_WA
     if not set(current.outgoing_replicas).isdisjoint(moved_names):
         wait_for_members(cluster, f"remove-host {host}", wait)
     steps += _update_plan(cluster, removed_host=host)
-    cluster.wait_until_ready([name for name in moved_names if name in cluster.layout.list_node_names()], wait.timeout_s)
+    # A spare's name now belongs to that of another host, which need not run.
+    awaited_names = set(cluster.layout.list_node_names()).difference(cluster.layout.list_spares())
+    cluster.wait_until_ready([name for name in moved_names if name in awaited_names], wait.timeout_s)
     return steps
 
 
