@@ -77,36 +77,35 @@ def begin_attempt(tables: Tables, index: int) -> None:
 
 @jit
 def book_next_attempt(tables: Tables, run: int, first_route: int) -> None:
-    """Book the most urgent attempt between two parts, or have their queue wait for a resource that blocks it."""
+    """Book the most urgent attempt between two parts, or have their queue wait for a resource that blocks it.
+
+    It takes the least contended of the routes with capacity, and among equals the first in its own order.
+    """
     record = tables.runs[run]
     queue = tables.routes[record.first_route + first_route]
     index = tables.nodes[queue.waiters].owner
     attempt, best_count, best_blocker, best_slot_count = tables.attempts[index], NEVER_NS, 0, 0
     attempt.deadline_ns = _get_queue_deadline_ns(tables, run, first_route)
     claims_by_hop = tables.counters[0].protocol >= TRY_RELEASE
+    best_offset, best_contention = -1, NEVER_NS
     for offset in range(tables.rows[record.first_row + attempt.first_row].route_count):
         route = get_route(tables, attempt, offset)
-        if needs_booking(route):
+        contention = 0 if claims_by_hop else _measure_contention(tables, attempt, route)
+        if needs_booking(route) and contention < best_contention:
             blocker_count, blocker, slot_count = (
                 (0, 0, 0) if claims_by_hop else _find_blocker(tables, attempt, route, best_count)
             )
             if blocker_count == 0:
-                queue.waiters = delete_root(tables, queue.waiters)
-                queue.earliest_ns = tables.counters[0].now_ns + record.allowance_ns - tables.counters[0].max_slack_ns
-                if queue.owed_count >= route.hop_count:
-                    _yield_turn(tables, index, route.hop_count)
-                    return
-                queue.owed_count += route.hop_count * ((1 << route.round_count) - 1)
-                assign_route(tables, index, route)
-                if claims_by_hop:
-                    begin_claim(tables, index)
-                else:
-                    _book_route(tables, index)
-                return
-            if blocker_count < best_count:
+                best_offset, best_contention, best_count = offset, contention, 1
+                if contention == 0:
+                    break
+            elif blocker_count < best_count:
                 best_count, best_blocker, best_slot_count = blocker_count, blocker, slot_count
-    waiter = add_waiter(tables, best_blocker, attempt.deadline_ns, BOOK_ROUTE, run, first_route)
-    tables.nodes[waiter].value = best_slot_count
+    if best_offset >= 0:
+        _take_turn(tables, index, get_route(tables, attempt, best_offset))
+    else:
+        waiter = add_waiter(tables, best_blocker, attempt.deadline_ns, BOOK_ROUTE, run, first_route)
+        tables.nodes[waiter].value = best_slot_count
 
 
 @jit
@@ -139,6 +138,24 @@ def clear_booking_queues(tables: Tables, run: int) -> None:
     for index in range(record.first_route, record.first_route + record.route_count):
         while tables.routes[index].waiters:
             tables.routes[index].waiters = delete_root(tables, tables.routes[index].waiters)
+
+
+@jit
+def _take_turn(tables: Tables, index: int, route: Record) -> None:
+    """Remove the attempt at the head of its queue, and claim `route` for it."""
+    attempt, counters = tables.attempts[index], tables.counters[0]
+    queue = get_queue(tables, attempt)
+    queue.waiters = delete_root(tables, queue.waiters)
+    queue.earliest_ns = counters.now_ns + tables.runs[attempt.run].allowance_ns - counters.max_slack_ns
+    if queue.owed_count >= route.hop_count:
+        _yield_turn(tables, index, route.hop_count)
+        return
+    queue.owed_count += route.hop_count * ((1 << route.round_count) - 1)
+    assign_route(tables, index, route)
+    if counters.protocol >= TRY_RELEASE:
+        begin_claim(tables, index)
+    else:
+        _book_route(tables, index)
 
 
 @jit
@@ -185,6 +202,16 @@ def _find_blocker(tables: Tables, attempt: Record, route: Record, max_count: int
         if count >= max_count:
             break
     return count, blocker, blocker_slot_count
+
+
+@jit
+def _measure_contention(tables: Tables, attempt: Record, route: Record) -> int:
+    """Return 0 if no link of `route` is booked. A route waits for its slowest hop, so long queues count more."""
+    first_stop, contention = tables.runs[attempt.run].first_stop + route.first_stop, 0
+    for position in range(route.hop_count):
+        booked_count = tables.links[tables.stops[first_stop + position].link].booked_count
+        contention += booked_count * (booked_count + 2)
+    return contention
 
 
 @jit

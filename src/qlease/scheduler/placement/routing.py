@@ -2,7 +2,10 @@
 
 import heapq
 import math
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+
+import numpy as np
 
 from qlease.model.fidelity import convert_to_werner
 from qlease.model.purification import PairNoise, count_required_slots
@@ -22,6 +25,8 @@ HOP_PENALTY = 30.0
 # In the same unit, the price of communication qubits that cost other programs as much as the mean link does.
 SLOT_PRICE = 5.0
 _MIN_EXTERNAL_PRICE = 0.05
+# In the same unit, at a mean link load of 1: the price of swapping where an earlier route of the same edge does.
+REUSE_PRICE = 10.0
 # Neighbors may take a detour only if their link is this many times slower than a typical one, or worse than two hops.
 WEAK_LINK_FACTOR = 6.0
 # A program that retries attempts takes no route with more than this many times the link work of its best one.
@@ -43,11 +48,12 @@ def find_route(
     prices: list[float],
     min_price: float,
     max_delay_ns: float = math.inf,
+    swap_prices: Mapping[int, float] | None = None,
 ) -> Route | None:
     """Return the cheapest route by A* search, or None.
 
     `prices` is indexed by link and is at least `min_price`. A swapping processor needs two communication qubits and
-    a one-way coordinator delay of at most `max_delay_ns`.
+    a one-way coordinator delay of at most `max_delay_ns`, and adds its entry in `swap_prices`.
     """
     hop_counts = network.get_hop_counts(destination)
     if hop_counts[source] == UNREACHABLE:
@@ -70,7 +76,7 @@ def find_route(
             spec = processors[processor]
             if spec.communication_qubits < 2 or spec.one_way_delay_ns > max_delay_ns:
                 continue
-            cost /= spec.swap_success_probability
+            cost = cost / spec.swap_success_probability + (swap_prices.get(processor, 0.0) if swap_prices else 0.0)
         for neighbor, link in network.neighbors[processor].items():
             new_cost = cost + prices[link]
             if new_cost < costs.get(neighbor, math.inf):
@@ -171,8 +177,9 @@ class LoadAwareRouter:
             self._add_load(*self._direct_loads.pop())
         route_count = min(MAX_ROUTE_COUNT, 1 + operation_count // OPERATIONS_PER_ROUTE)
         routes: list[Route] = []
+        swap_prices: defaultdict[int, float] = defaultdict(float)
         for _ in range(route_count):
-            route = find_route(self._network, source, destination, self._prices, self._min_price)
+            route = find_route(self._network, source, destination, self._prices, self._min_price, math.inf, swap_prices)
             if route is None or not self._network.model.get_profile(route, self._swapping).is_usable:
                 break
             if len(route) > 3 and self._network.slot_counts[list(route[1:-1])].min() < MIN_MULTI_ROUTE_SLOT_COUNT:
@@ -182,17 +189,26 @@ class LoadAwareRouter:
                 break
             self._add_load(route, operation_count / route_count)
             routes.append(route)
+            for processor in route[1:-1]:
+                swap_prices[processor] += self._reuse_price
         return routes[:1] if len(set(routes)) == 1 else routes
 
     def _compute_prices(self) -> None:
         network, prices, typical_s = self._network, self._get_link_prices(), self._network.typical_generation_s
+        # A region's scheduler knows only a part of the other regions' load, and takes its own mean for the rest.
+        link_load = self._utilization[: network.link_count]
+        mean_load = compute_mean(link_load[network.own_links])
+        is_known = np.zeros(network.link_count, np.bool_)
+        is_known[network.own_links] = True
         # On a saturated testbed only differences from the mean load matter.
-        load_unit = max(1.0, compute_mean(self._utilization[: network.link_count]))
-        self._link_load = link_load = self._utilization[: network.link_count] / load_unit
+        load_unit = max(1.0, mean_load)
+        self._link_load = link_load = np.where(is_known, link_load, np.maximum(link_load, mean_load)) / load_unit
         # On an idle testbed the program's own load only breaks ties, so it never pays for a detour with fidelity.
-        own_weight = min(1.0, 0.25 + compute_mean(link_load))
+        own_weight = min(1.0, 0.25 + mean_load)
         self._load_per_work_s = own_weight * network.model.settings.booked_work_factor / self._duration_s / load_unit
-        mean_price_s = max(compute_mean(prices.link_external_s), _MIN_EXTERNAL_PRICE * typical_s)
+        # Beyond saturation, the pairs that a detour takes from other programs matter more than its shorter waits.
+        self._reuse_price = REUSE_PRICE * typical_s * mean_load / load_unit**3
+        mean_price_s = max(compute_mean(prices.link_external_s[network.own_links]), _MIN_EXTERNAL_PRICE * typical_s)
         hop_prices = HOP_PENALTY * (1 + network.noise.link_excess)
         self._fixed_prices = (hop_prices + SLOT_PRICE * prices.slot_external_s / mean_price_s) * typical_s
         total_prices = self._fixed_prices + network.generation_s * compute_congestion(link_load)
