@@ -1,12 +1,12 @@
 """Admission judges a minimum fidelity by the slots that a route will have."""
 
-from msgspec.structs import replace
+import pytest
 
+from qlease.model.program import Submission
 from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.model.time_units import SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
-from tests.expected_failures import expect_failure
-from tests.purification.harness import build_submission, get_refusal, run_submission
+from tests.purification.harness import build_submission, get_refusal
 
 COLUMN_COUNT = 18
 
@@ -21,18 +21,17 @@ def start_cluster():
     return cluster
 
 
-def test_minimum_that_needs_all_slots_is_refused_only_across_regions():
-    cluster = start_cluster()
-    run_submission(cluster, build_submission((5, 10), 1, 2, min_pair_fidelity=0.97))
-    refusal = get_refusal(cluster, build_submission((2, 7), 1, 2, min_pair_fidelity=0.97))
+@pytest.mark.parametrize("ends", [(2, 7), (5, 10)], ids=["across regions", "within one region"])
+def test_minimum_that_needs_all_slots_is_refused(ends):
+    refusal = get_refusal(start_cluster(), build_submission(ends, 1, 2, min_pair_fidelity=0.97))
     assert "min_pair_fidelity = 0.97 is out of reach" in refusal.message
 
 
-@expect_failure("only a route that itself spans regions is judged by the backbone's slots", "assert job.refusal or")
-def test_crossing_program_with_a_long_route_in_one_region_is_refused_or_completes():
+def test_accepted_minimum_is_met_while_the_backbone_has_half_of_the_slots():
     cluster = start_cluster()
-    submission = build_submission((5, 10), 1, 4, min_pair_fidelity=0.97)
-    source, partition = submission.source + "qreg c[1];", (*submission.partition, 0)
-    job = cluster.submit(replace(submission, source=source + "x c;", partition=partition))
-    cluster.run_until_done(10 * SECOND)
-    assert job.refusal or job.status.state == "completed"
+    for column in range(5, 11):
+        source = "OPENQASM 3; qubit[2] q; delay[60s] q;"
+        cluster.submit(Submission(source, partition=(column, 0), pinned=True, shots=0), "other")
+    cluster.simulator.run_for(SECOND)
+    job = cluster.submit(build_submission((5, 10), 1, 2, min_pair_fidelity=0.955))
+    assert cluster.simulator.wait_until(lambda: job.is_done, 20 * SECOND) and job.status.state == "completed"

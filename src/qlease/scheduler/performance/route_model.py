@@ -202,10 +202,7 @@ class RouteModel:
         return outcomes
 
     def _list_slot_counts(self, route: Route) -> list[int]:
-        """A route that spans regions never has more than the backbone's slots."""
-        if len({self.processor_regions[index] for index in route}) > 1:
-            return [self.count_purifying_slots(index) for index in route]
-        return [self.testbed.processors[index].communication_qubits for index in route]
+        return [self.count_purifying_slots(index) for index in route]
 
     def _compute_swap_probability(self, route: Route) -> float:
         return math.prod(self.testbed.processors[index].swap_success_probability for index in route[1:-1])
