@@ -46,6 +46,10 @@ def build_line_spec(processor_count, **fields):
     return TestbedSpec(processor_count=processor_count, links=tuple(list_chain_edges(processor_count)), **fields)
 
 
-def build_network(spec=None, *, excluded_processors=frozenset(), excluded_links=frozenset(), regions=(), **settings):
-    model = RouteModel(Testbed(spec or TestbedSpec()), Settings(**settings), processor_regions=regions)
+def build_network(
+    spec=None, *, excluded_processors=frozenset(), excluded_links=frozenset(), regions=(), own_region=None, **settings
+):
+    model = RouteModel(
+        Testbed(spec or TestbedSpec()), Settings(**settings), processor_regions=regions, own_region=own_region
+    )
     return Network(model, excluded_processors, excluded_links)

@@ -123,6 +123,18 @@ def test_pinned_pair_gets_several_minimal_routes_on_an_idle_testbed():
     assert {len(route) - 1 for route in plan.placement.routes[0]} == {5}
 
 
+def test_regional_scheduler_spreads_routes_as_widely_as_one_for_the_whole_testbed():
+    regions = [index // 256 * 4 + index % 32 // 8 for index in range(1024)]
+    network = build_network(BUILT_IN_TESTBEDS["xlarge"], regions=regions, own_region=5)
+    _, load = plan_sequence(network, [build_demand(list_chain_edges(6))] * 15)
+    free, route_counts = network.data_qubits - load.data_qubits, []
+    for source in (264, 266, 268, 297, 299, 329, 331, 362):
+        demand = build_demand(pinned=(source, source + 3 * 32 + 3))
+        plan = run_steps(plan_program(load_policy("load-aware"), network, demand, load, free))
+        route_counts.append(len(set(plan.placement.routes[0])))
+    assert np.mean(route_counts) >= 4.5
+
+
 def test_deep_program_gets_processors_with_low_relay_delay():
     network = build_network()
     processors = list(plan_idle(network, build_demand(depth=600)).placement.processors)
