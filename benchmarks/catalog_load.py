@@ -324,7 +324,9 @@ class ModelCluster:
         self.simulator = simulator = Simulator(1, 1300_000)
         self.counts = Counter()
         self.latencies_ns = defaultdict(list)
-        self._schedulers = SchedulerChooser()
+        self._choosers = itertools.cycle(
+            [SchedulerChooser(lambda: simulator.time_ns / SECOND) for _ in layout.list_gateways()]
+        )
         self.dead_workers = set()
         self._failed_ns = 0
         self._slowdown = slowdown
@@ -413,7 +415,8 @@ class ModelCluster:
             size = "large" if program.demand.operation_count >= MIN_LARGE_OPERATION_COUNT else "small"
             self.latencies_ns[size].append(self.simulator.time_ns - sent_ns)
         except ProgramRefusedError as error:
-            self._refused_ns = self.simulator.time_ns
+            if error.backlog_scope is None:
+                self._refused_ns = self.simulator.time_ns
             self.refused_count += 1
             self.counts["refused: " + error.message.partition(":")[0]] += 1
             return
@@ -434,7 +437,7 @@ class ModelCluster:
 
     async def _call_scheduler(self, request, response_type):
         call = functools.partial(self.client.call, request=request, response_type=response_type)
-        return await self._schedulers.call_scheduler(call, self.layout, request)
+        return await next(self._choosers).call_scheduler(call, self.layout, request)
 
     def _count_frame(self, source, destination, payload):
         for name, peer in ((source, destination), (destination, source)):
@@ -450,8 +453,9 @@ class ModelCluster:
 
 
 def compile_demands(workload, spec):
-    if workload == "service":
+    if workload != "adjacent":
         jobs = [chain[0] for chain in itertools.islice(ServiceStream(testbed=spec).iterate_chains(), DEMAND_COUNT)]
+        jobs = [job for job in jobs if workload == "service" or job.submission.name.startswith("small")]
     else:
         jobs = generate_workload(workload, WorkloadOptions(testbed=spec, burst=DEMAND_COUNT, duration_s=0)).jobs
     testbed = Testbed(spec)
@@ -513,7 +517,7 @@ def print_placement_quality(cluster):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rate", type=float, default=100, help="programs per second")
-    parser.add_argument("--workload", choices=["adjacent", "service"], default="service")
+    parser.add_argument("--workload", choices=["adjacent", "service", "small"], default="service")
     parser.add_argument("--testbed", choices=BUILT_IN_TESTBEDS, default="xlarge")
     parser.add_argument("--processors", type=int, help="replace the testbed's grid by one of 32 columns")
     parser.add_argument("--single", action="store_true", help="schedule in the catalog's leader, not by region")

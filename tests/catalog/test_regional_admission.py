@@ -78,7 +78,7 @@ def test_batch_with_a_deadline_goes_to_the_only_region_that_fits_it():
 
     async def call_scheduler(request):
         call = partial(cluster.client.call, request=request, response_type=list[PlaceProgram])
-        responses.append(await SchedulerChooser().call_scheduler(call, cluster.layout, request))
+        responses.append(await SchedulerChooser(float).call_scheduler(call, cluster.layout, request))
 
     for program_id in ("0000", "8000", "f000"):
         responses, members = [], [BatchMember(f"{program_id}0{index}", 0, 0) for index in range(2)]

@@ -1,4 +1,6 @@
 import asyncio
+from itertools import accumulate
+from random import Random
 
 import pytest
 
@@ -6,8 +8,12 @@ from qlease.gateway.middleware.quotas import Quota, RateLimiter
 from qlease.gateway.options import GatewayLimits
 from qlease.gateway.submission.compile_queue import SMALL_BODY_BYTES, CompileQueue
 from qlease.model.errors import OverloadedError
+from qlease.model.time_units import SECOND
 from qlease.protocol.catalog_api import User
 from qlease.runtime.processes.pool import ChildExitedError
+from qlease.runtime.rpc.client import RequestClient
+from qlease.verify.simulation.event_loop import SimulatedLoop
+from qlease.verify.simulation.simulator import Simulator
 
 
 def build_queue(slot_count, read_clock=lambda: 0.0, reserve_processes=lambda count: None, **limits):
@@ -156,3 +162,31 @@ def test_starved_compilers_give_bulk_users_one_slot_and_start_no_further_process
     has_checked, process_counts = asyncio.Event(), []
     queue = CompileQueue(3, GatewayLimits(compile_slice_s=0.01), process_counts.append, lambda: 0.0, count_long_jobs)
     asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("load", [1.5, 4])
+def test_compilers_stay_busy_under_the_overload_of_many_users_and_waits_recover(load):
+    async def compile_circuit(user):
+        arrived_at = loop.time()
+        try:
+            async with hold_slot(queue, user):
+                outcomes.append((arrived_at, loop.time() - arrived_at))
+                await asyncio.sleep(duration_s)
+        except OverloadedError as error:
+            assert error.resource == "compiler"
+            refusal_times.append(arrived_at)
+
+    async def offer_load():
+        while (elapsed_s := loop.time() - start_s) < 30:
+            loop.create_task(compile_circuit(str(random.choices(range(2000), cum_weights=weights)[0])))
+            await asyncio.sleep(random.expovariate((load if elapsed_s < 20 else 0.3) * 2 / duration_s))
+
+    simulator, random, duration_s, outcomes, refusal_times = Simulator(), Random(1), 0.06, [], []
+    weights = list(accumulate(1 / rank for rank in range(1, 2001)))
+    loop = SimulatedLoop(simulator.add_node("gateway-0-c0", RequestClient))
+    queue, start_s = build_queue(2, loop.time), loop.time()
+    loop.call_soon(lambda: loop.create_task(offer_load()))
+    simulator.run_for(100 * SECOND)
+    assert sum(10 < time_s + wait_s - start_s < 20 for time_s, wait_s in outcomes) > 0.95 * 10 * 2 / duration_s
+    assert 0 < max(refusal_times) - start_s < 21
+    assert max(wait_s for time_s, wait_s in outcomes if time_s - start_s > 25) < 0.5

@@ -85,7 +85,7 @@ def run_mix(seed, coordinator_count=1, region_count=1):
         region_count = min(region_count, spec.processor_count // 2)
         fields = {"coordinator_count": coordinator_count, "settings": settings, "has_regional_schedulers": True}
         layout = build_layout(spec, 1 + 2 * region_count, True, region_count, **fields)
-    cluster, chooser = SimulatedCluster(layout, seed), SchedulerChooser()
+    cluster, chooser = SimulatedCluster(layout, seed), SchedulerChooser(lambda: cluster.time_ns / SECOND)
     cluster.wait_until_ready()
     programs = []
     for _ in range(PROGRAM_COUNT):

@@ -52,6 +52,8 @@ _SHARD_OUTAGE_TICK_COUNT = 12
 _MIN_BATCH_NS = MILLISECOND
 _BATCH_NS_PER_PROGRAM = 200 * MICROSECOND
 _MAX_BATCH_NS = 80 * MILLISECOND
+# Each region's scheduler adds at most one call to an entry, and a program that spans regions waits for one in each.
+_MAX_BATCH_NS_PER_REGION = 3 * MILLISECOND
 _MAX_DEFERRAL_NS = SECOND
 _STATUS_TRANSIT_NS = 20 * MILLISECOND
 
@@ -292,6 +294,8 @@ class CatalogLeader:
         self._tick_count += 1
         self._avoided_shards.clear()
         self.batch_interval_ns = min(_MIN_BATCH_NS + _BATCH_NS_PER_PROGRAM * len(self.state.programs), _MAX_BATCH_NS)
+        if self.directory is not None:
+            self.batch_interval_ns = min(self.batch_interval_ns, _MAX_BATCH_NS_PER_REGION * self.layout.region_count)
         self._replica.set_batch_interval(self.batch_interval_ns)
         stride = 2 if has_many_shards(self.layout) else 1
         for shard in self.shards[self._tick_count % stride :: stride]:

@@ -2,6 +2,8 @@
 
 import msgspec
 
+# Most programs need this module and its SciPy. The fork server imports them once, and no child during its first job.
+import qlease.compiler.idle_planner  # noqa: F401
 from qlease.compiler.payload import FORECAST_PREFIX, ForecastRequest
 from qlease.compiler.pipeline import compile_payload
 

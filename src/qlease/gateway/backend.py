@@ -67,7 +67,7 @@ class Backend:
         self._owners = OwnerLocator(
             layout, lambda shard, request: self.call(self.shard_replicas[shard], request, ProgramStatus)
         )
-        self._schedulers = SchedulerChooser()
+        self._schedulers = SchedulerChooser(read_clock)
         self._load_layout(layout)
 
     def apply_map(self, cluster_map: ClusterMap) -> None:

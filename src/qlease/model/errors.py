@@ -24,6 +24,9 @@ Resource = Literal[
     "gateway",
 ]
 
+# Whom a scheduler refuses for its own backlog of decisions. Its callers repeat that refusal for a while.
+BacklogScope = Literal["user", "everyone"]
+
 
 class ErrorDetail(msgspec.Struct, frozen=True, omit_defaults=True):
     """The serialized form of a `QleaseError`."""
@@ -33,6 +36,7 @@ class ErrorDetail(msgspec.Struct, frozen=True, omit_defaults=True):
     retry_after_s: float | None = None
     resource: Resource | None = None
     is_state_dependent: bool = False
+    backlog_scope: BacklogScope | None = None
 
 
 class QleaseError(Exception):
@@ -43,6 +47,7 @@ class QleaseError(Exception):
     exit_status = 1
     # Whether a refusal rests on load or measurements, so that another copy of the request may be accepted.
     is_state_dependent = False
+    backlog_scope: BacklogScope | None = None
 
     def __init__(self, message: str, retry_after_s: float | None = None, resource: Resource | None = None) -> None:
         super().__init__(message)
@@ -51,7 +56,9 @@ class QleaseError(Exception):
         self.resource = resource
 
     def to_detail(self) -> ErrorDetail:
-        return ErrorDetail(self.code, self.message, self.retry_after_s, self.resource, self.is_state_dependent)
+        return ErrorDetail(
+            self.code, self.message, self.retry_after_s, self.resource, self.is_state_dependent, self.backlog_scope
+        )
 
 
 class InvalidInputError(QleaseError, ValueError):
@@ -155,5 +162,5 @@ _ERRORS_BY_CODE = {error.code: error for error in _list_subclasses(QleaseError)}
 def build_error(detail: ErrorDetail) -> QleaseError:
     """Return the exception that `detail` serializes."""
     error = _ERRORS_BY_CODE.get(detail.code, QleaseError)(detail.message, detail.retry_after_s, detail.resource)
-    error.is_state_dependent = detail.is_state_dependent
+    error.is_state_dependent, error.backlog_scope = detail.is_state_dependent, detail.backlog_scope
     return error

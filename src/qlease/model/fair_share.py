@@ -69,6 +69,9 @@ class FairQueue(Generic[Item]):
         heapq.heapify(heap)
         return _merge_requests(heap)
 
+    def count_users(self) -> int:
+        return len(self._waiting)
+
     def count_items(self, user: str) -> int:
         return len(self._waiting[user].requests) if user in self._waiting else 0
 

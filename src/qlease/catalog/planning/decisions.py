@@ -5,11 +5,12 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 
 from qlease.catalog.controllers.programs import ProgramReconciler
-from qlease.catalog.planning.tasks import TaskQueue
+from qlease.catalog.planning.tasks import TaskQueue, TaskTimeout
 from qlease.catalog.refusal_log import RefusalLog
 from qlease.model.errors import ProgramRefusedError, QleaseError
 from qlease.model.fair_share import exceeds_share
 from qlease.model.program import Demand
+from qlease.model.standing_backlog import StandingBacklog
 from qlease.model.steps import Steps
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.estimates import AdmissionEstimate
@@ -21,10 +22,12 @@ from qlease.scheduler.placement.planner import is_costly_to_plan
 from qlease.scheduler.reservations.program import ScheduledProgram
 
 MAX_TASK_COUNT = 1024
-# That many absorb a burst, but a lasting backlog only adds latency and retransmissions. So once this many tasks have
-# waited throughout this time, a request is refused if twice as many would precede it.
-STANDING_TASK_COUNT = 32
-STANDING_DURATION_NS = 2 * SECOND
+# Behind more tasks than this, a request is refused once the backlog is no longer a burst.
+MAX_STANDING_TASK_COUNT = 64
+# So is then an admission that has waited this long, because the tasks of lighter users may overtake it without end.
+_MAX_STANDING_WAIT_NS = SECOND
+# The fair queue takes time in proportion to its users, for each task and each request.
+_MAX_WAITING_USER_COUNT = 256
 # A backlog outside the slow lane gets several steps per turn. With one, its retries take most of the CPU time.
 _STEPS_PER_TASK = 4
 _MAX_TURN_STEP_COUNT = 64
@@ -44,7 +47,7 @@ class DecisionQueue:
         self._reconciler = reconciler
         self._admission = admission
         self._is_dispatching = False
-        self._backlog_since_ns: int | None = None
+        self._backlog = StandingBacklog(MAX_STANDING_TASK_COUNT, lambda: environment.read_clock() / SECOND)
 
     @property
     def has_work(self) -> bool:
@@ -61,11 +64,9 @@ class DecisionQueue:
         if self._is_dispatch_due:
             self._is_dispatching = True
             self.tasks.add_task(self._dispatch_programs(), is_urgent=True)
+        if self._backlog.is_standing:
+            self.tasks.expire_tasks(self._environment.read_clock())
         self._run_steps()
-        if self.tasks.count_prompt_tasks() < STANDING_TASK_COUNT:
-            self._backlog_since_ns = None
-        elif self._backlog_since_ns is None:
-            self._backlog_since_ns = self._environment.read_clock()
 
     def check_admission(self, user: str, may_be_short: bool) -> None:
         with self._record_refusals(user):
@@ -76,17 +77,25 @@ class DecisionQueue:
         self, programs: Sequence[ScheduledProgram], callback: Callable[[ProgramRefusedError | None], None]
     ) -> None:
         """Decide a program or a batch in a task. If it is admitted, `callback` must commit it."""
-        program = programs[0]
-        with self._record_refusals(program.user):
-            self._check_task_count(program.user)
-        self.admit_reserved_program(programs, callback)
+
+        def refuse_program() -> None:
+            self.record_refusal(user, error := self._build_backlog_refusal(user))
+            callback(error)
+
+        with self._record_refusals(user := programs[0].user):
+            self._check_task_count(user)
+        timeout = TaskTimeout(self._environment.read_clock() + _MAX_STANDING_WAIT_NS, refuse_program)
+        self.admit_reserved_program(programs, callback, timeout)
 
     def admit_reserved_program(
-        self, programs: Sequence[ScheduledProgram], callback: Callable[[ProgramRefusedError | None], None]
+        self,
+        programs: Sequence[ScheduledProgram],
+        callback: Callable[[ProgramRefusedError | None], None],
+        timeout: TaskTimeout | None = None,
     ) -> None:
         """Like `admit_program`, but whatever the number of tasks, because another region holds devices meanwhile."""
         is_slow = any(is_costly_to_plan(program.demand) for program in programs)
-        self.tasks.add_task(self._admit_program(programs, callback), programs[0].user, is_slow=is_slow)
+        self.tasks.add_task(self._admit_program(programs, callback), programs[0].user, is_slow=is_slow, timeout=timeout)
 
     def estimate_program(
         self, user: str, demand: Demand, callback: Callable[[AdmissionEstimate | ProgramRefusedError], None]
@@ -108,11 +117,24 @@ class DecisionQueue:
                 return
 
     def _check_task_count(self, user: str) -> None:
-        since_ns, count, own_count = self._backlog_since_ns, len(self.tasks), self.tasks.count_user_tasks(user)
-        is_standing = since_ns is not None and self._environment.read_clock() - since_ns > STANDING_DURATION_NS
-        ahead_count = self.tasks.count_tasks_ahead(user) if is_standing else 0
-        if ahead_count > 2 * STANDING_TASK_COUNT or exceeds_share(own_count + 1, count + 1, MAX_TASK_COUNT):
-            raise build_refusal("queue", f"{count} programs are waiting to be placed, {own_count} of user {user}", 1.0)
+        tasks, count = self.tasks, len(self.tasks)
+        is_full = tasks.count_waiting_users() >= _MAX_WAITING_USER_COUNT
+        # The count is an upper bound of the estimate, which takes longer.
+        ahead_count = count if is_full or count <= MAX_STANDING_TASK_COUNT else tasks.count_tasks_ahead(user)
+        is_full |= exceeds_share(tasks.count_user_tasks(user) + 1, count + 1, MAX_TASK_COUNT)
+        self._backlog.record_backlog(ahead_count)
+        if is_full or (ahead_count > MAX_STANDING_TASK_COUNT and self._backlog.is_standing):
+            raise self._build_backlog_refusal(user)
+
+    def _build_backlog_refusal(self, user: str) -> ProgramRefusedError:
+        """If many users make up the backlog, a gateway that repeats the refusal only to `user` spares few calls."""
+        tasks = self.tasks
+        is_common = 2 * tasks.count_waiting_users() > MAX_STANDING_TASK_COUNT
+        detail = f"{len(tasks)} programs are waiting to be placed"
+        detail += "" if is_common else f", {tasks.count_user_tasks(user)} of user {user}"
+        error = build_refusal("queue", detail, 1.0)
+        error.backlog_scope = "everyone" if is_common else "user"
+        return error
 
     def _admit_program(
         self, programs: Sequence[ScheduledProgram], callback: Callable[[ProgramRefusedError | None], None]

@@ -14,7 +14,8 @@ def build_json_response(value: object, status: int = 200) -> web.Response:
 
 def build_error_response(error: QleaseError, status: int | None = None) -> web.Response:
     """Return `error` as JSON, with `status` instead of its own if that is given."""
-    response = build_json_response({"error": error.to_detail()}, status or error.http_status)
+    detail = msgspec.structs.replace(error.to_detail(), backlog_scope=None)
+    response = build_json_response({"error": detail}, status or error.http_status)
     if response.status in (429, 503):
         response.headers[hdrs.RETRY_AFTER] = str(max(1, math.ceil(error.retry_after_s or 1)))
     elif response.status == 401:

@@ -18,6 +18,7 @@ from qlease.gateway.middleware.quotas import RETRY_AFTER_S, Quota
 from qlease.gateway.options import GatewayLimits
 from qlease.model.errors import OverloadedError
 from qlease.model.fair_share import FairQueue
+from qlease.model.standing_backlog import StandingBacklog
 from qlease.protocol.catalog_api import User
 
 # The weight of the latest compilation in a user's mean duration.
@@ -32,6 +33,10 @@ MIN_SLICE_CPU_SHARE = 0.7
 # The compilers count as starved for the given time after one has had less than this share of a slice.
 STARVED_CPU_SHARE = 0.25
 STARVED_DURATION_S = 2.0
+# The backlog of a few users delays only themselves. If that of this many exceeds this time and is no burst, the gateway
+# is overloaded, and lets no request wait for longer.
+MIN_OVERLOAD_USER_COUNT = 16
+MAX_STANDING_WAIT_S = 3.0
 SMALL_BODY_BYTES = 8192
 # A user is a *bulk user* for this long after a slot was granted to a larger body of theirs.
 BULK_USER_DURATION_S = 10.0
@@ -63,6 +68,9 @@ class CompileQueue:
         self._user_limit = max(1, slot_count - 1)
         self._queue: FairQueue[tuple[str, asyncio.Future[None], int]] = FairQueue()
         self._mean_durations_s: dict[str, float] = {}
+        # The mean time for which a compilation holds a slot. It is the estimate for a new user.
+        self._typical_duration_s = MIN_COST_S
+        self._backlog = StandingBacklog(MAX_STANDING_WAIT_S, read_clock)
         self._running_counts: Counter[str] = Counter()
         # Each running compilation, and the timer of its slice once it has started.
         self._running: dict[asyncio.Future[None], asyncio.TimerHandle | None] = {}
@@ -75,7 +83,9 @@ class CompileQueue:
     async def hold_slot(self, user: User, byte_count: int) -> AsyncIterator[None]:
         """Wait for a compiler process. Raise `OverloadedError` if the queue is full or the wait is too long."""
         name = user.name
-        cost_s = max(MIN_COST_S + COST_S_PER_BYTE * byte_count, self._mean_durations_s.get(name, 0.0))
+        cost_s = max(
+            MIN_COST_S + COST_S_PER_BYTE * byte_count, self._mean_durations_s.get(name, self._typical_duration_s)
+        )
         self._check_predicted_wait(user, cost_s)
         with self.pending.hold(name):
             grant = await self._wait_for_grant(user, cost_s, byte_count)
@@ -89,14 +99,17 @@ class CompileQueue:
 
     async def _wait_for_grant(self, user: User, cost_s: float, byte_count: int) -> asyncio.Future[None]:
         grant: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        entry, timeout_s = (user.name, grant, byte_count), self._limits.compile_queue_timeout_s
+        entry, timeout_s, waited_s = (user.name, grant, byte_count), self._limits.compile_queue_timeout_s, 0.0
         self._queue.push_item(user.name, entry, cost_s, user.weight)
         self._grant_slots()
         try:
-            if not grant.done():
-                await asyncio.wait([grant], timeout=timeout_s)
-            if not grant.done():
-                raise OverloadedError(f"no compiler process was free within {timeout_s:g} s", RETRY_AFTER_S, "compiler")
+            while not grant.done():
+                # Lighter users may overtake a request without end.
+                if waited_s >= timeout_s or (waited_s and self._backlog.is_standing):
+                    message = f"no compiler process was free within {waited_s:g} s"
+                    raise OverloadedError(message, RETRY_AFTER_S, "compiler")
+                await asyncio.wait([grant], timeout=min(timeout_s - waited_s, MAX_STANDING_WAIT_S))
+                waited_s = min(waited_s + MAX_STANDING_WAIT_S, timeout_s)
         except BaseException:
             if grant.done():
                 self._release_slot(user.name, grant)
@@ -106,16 +119,22 @@ class CompileQueue:
         return grant
 
     def _check_predicted_wait(self, user: User, cost_s: float) -> None:
-        """A user with nothing waiting is not refused, because the others' backlog delays them by one round at most."""
-        if waiting_count := self._queue.count_items(user.name):
-            shared_s = self._queue.estimate_cost_ahead(user.name, cost_s, user.weight) / self._slot_count
-            limit_s = self._limits.max_predicted_compile_wait_s
+        """A user with nothing waiting is refused only in an overload, because others delay them by one round."""
+        queue, limit_s = self._queue, self._limits.max_predicted_compile_wait_s
+        if queue.count_users() >= MIN_OVERLOAD_USER_COUNT:
+            self._backlog.record_backlog(len(queue) * self._typical_duration_s / self._slot_count)
+        if is_overloaded := self._backlog.is_standing:
+            limit_s = min(limit_s, MAX_STANDING_WAIT_S)
+        if (waiting_count := queue.count_items(user.name)) or is_overloaded:
+            shared_s = queue.estimate_cost_ahead(user.name, cost_s, user.weight) / self._slot_count
             if (excess_s := max(shared_s, waiting_count * cost_s / self._user_limit) - limit_s) > 0:
                 message = f"the predicted wait for a compiler process exceeds {limit_s:g} s"
                 raise OverloadedError(message, max(excess_s, RETRY_AFTER_S), "compiler")
 
     def _record_duration(self, user: str, estimate_s: float, duration_s: float) -> None:
         self._queue.charge_user(user, duration_s - estimate_s)
+        slot_s = min(duration_s, MAX_ELAPSED_SLICE_COUNT * self._limits.compile_slice_s)
+        self._typical_duration_s += DURATION_SMOOTHING * (slot_s - self._typical_duration_s)
         mean_s = self._mean_durations_s.get(user, duration_s)
         self._mean_durations_s[user] = mean_s + DURATION_SMOOTHING * (duration_s - mean_s)
 

@@ -61,8 +61,8 @@ from qlease.protocol.ledger_api import (
 
 T = TypeVar("T")
 
-# For this long after a refusal for overload, admission is checked before each compilation. At other times the check
-# would only load the catalog.
+# For this long after a refusal for overload, admission is checked before each compilation. At other times, and if the
+# scheduler or the compilers lack CPU time, the check would only add load.
 PRECHECK_DURATION_S = 5.0
 # During a longer wait for a compiler the cluster may have filled up, or the client may have succeeded on another
 # gateway. Both are checked again, because needless compilation would lengthen the queue further.
@@ -177,7 +177,7 @@ class Submitter:
             return await accept(attempt)
         # A compilation can exceed its time limit on this gateway and succeed on another.
         except (ProgramRefusedError, LimitExceededError) as error:
-            if isinstance(error, OverloadedError):
+            if isinstance(error, OverloadedError) and error.backlog_scope is None and error.resource != "compiler":
                 self._refused_at = self._read_clock()
             if status := await self._commit_refusal(attempt):
                 return status

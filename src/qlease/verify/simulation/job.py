@@ -148,7 +148,8 @@ class SimulatedJob:
         """Admit and store the compiled program without a gateway."""
         admission = AdmitProgram(self.id, self.user, self.program.demand)
         call = partial(self._client.call, request=admission, response_type=PlaceProgram | None)
-        placement = await SchedulerChooser().call_scheduler(call, self._get_layout(), admission)
+        chooser = SchedulerChooser(lambda: self._client.time_ns / SECOND)
+        placement = await chooser.call_scheduler(call, self._get_layout(), admission)
         encoded = encode_program(self.program)
         if len(self._get_layout().list_owners(self.id)) > 1:
             await self._call_shard(HasTombstone(self.id), bool)
