@@ -29,7 +29,7 @@ class Endpoint:
             pacing=Pacing(Testbed(TestbedSpec(1, ())), Settings()),
             relay=SimpleNamespace(latency=RoundTripEstimator()),
         )
-        self.channel = Channel(self, host, incarnation, "peer", False, self.delivered.append, self.count_reset)
+        self.channel = Channel(self, host, incarnation, "peer", False, self.delivered.append, self.count_reset, len)
 
     def convert_time(self, true_ns):
         return self.offset_ns + round(self.rate * true_ns)
@@ -57,6 +57,7 @@ def exchange_frames(first, second, true_ns, random=None):
         for payload in payloads:
             receiver.receive(payload)
         receiver.channel.run_timers()
+        receiver.channel.send_acknowledgement()
 
 
 @pytest.mark.parametrize("seed", range(10))

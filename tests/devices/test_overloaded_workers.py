@@ -2,7 +2,6 @@
 
 import pytest
 
-from qlease.devices.backpressure import RowCostMeter
 from qlease.devices.kernel.executor import Executor
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.herald_copies import decode_batch
@@ -95,6 +94,12 @@ def test_controller_does_not_fill_a_slow_path_to_its_relays():
     assert count_events(cluster, "rollbacks") == 0
 
 
+def measure_slow_row(cluster, worker, cost_ns):
+    window = cluster.simulator.get_node(worker)._processor._window
+    window.add_rows(1, 0)
+    window.record_turn(cost_ns)
+
+
 def test_busy_executor_without_rows_does_not_slow_the_crossing_programs_of_its_region():
     operation_counts = []
     for cost_ns in (0, 20 * MILLISECOND):
@@ -105,18 +110,19 @@ def test_busy_executor_without_rows_does_not_slow_the_crossing_programs_of_its_r
         cluster = SimulatedCluster(layout)
         submit_mirror_program(cluster, (3, 4) * 4, gate_count=400, executions=20, is_clifford=True)
         cluster.run_until(SECOND)
-        cluster.simulator.get_node(f"worker-{executor}")._processor.cost_meter.cost_ns = cost_ns
+        if cost_ns:
+            measure_slow_row(cluster, f"worker-{executor}", cost_ns)
         cluster.simulator.run_for(SECOND)
         operation_counts.append(count_events(cluster, "remote_operations"))
     assert operation_counts[1] > 0.9 * operation_counts[0] > 0
 
 
-def test_executor_that_was_busy_with_one_row_does_not_stop_its_controller(monkeypatch):
+def test_executor_that_was_busy_with_one_row_does_not_stop_its_controller():
     """An executor that loads the plans of a rollback measures such a cost, just before the rows of all those runs."""
     cluster = start_programs()
-    with monkeypatch.context() as context:
-        context.setattr(RowCostMeter, "add_interval", lambda meter, *_: setattr(meter, "cost_ns", 100 * MILLISECOND))
-        cluster.simulator.run_for(100 * MILLISECOND)
+    for _ in range(4):
+        measure_slow_row(cluster, "worker-1", 100 * MILLISECOND)
+        cluster.simulator.run_for(25 * MILLISECOND)
     cluster.simulator.run_for(SECOND // 2)
     operation_count = count_events(cluster, "remote_operations")
     cluster.simulator.run_for(SECOND)
@@ -133,7 +139,10 @@ def test_loaded_testbed_survives_a_stall_that_follows_one_of_its_controller(work
         submit_mirror_program(cluster, (first, first + 1) * 16, gate_count=2000, executions=90, is_clifford=True)
     cluster.run_until(3 * SECOND)
     rollback_count, operation_count = (count_events(cluster, name) for name in ("rollbacks", "remote_operations"))
+    copier = cluster.simulator.get_node("worker-0")._controller.copier
     for read_count in (3, 6, 9):
+        # Steps that await their heralds' receipts when the first stall begins are 200 ms late, beyond the lookahead.
+        assert cluster.simulator.wait_until(lambda: not copier._batches, SECOND)
         cluster.simulator.pause_node("worker-0", 200 * MILLISECOND)
         cluster.simulator.run_for(199 * MILLISECOND)
         cluster.simulator.pause_node(worker, 180 * MILLISECOND, after_clock_reads=read_count)

@@ -1,76 +1,159 @@
-"""Keeps a controller from sending an executor more rows than its core can process.
+"""Credits keep a controller from sending an executor more rows than its core can process.
 
-The executor measures what a row costs, and the controller predicts its backlog from that. A feedback on the busy time
-alone reacts too late, and forgets an overload while the rolled-back runs are idle; see journal/executor-overload.md.
+Each frame of an executor states how many of the received rows it has not processed yet, and its *window*: the most
+that should be outstanding. A region does the same for the backbone. See journal/executor-overload.md.
 """
 
-from typing import Final
+import math
+from collections import deque
+from dataclasses import dataclass, field
+from typing import Final, NamedTuple
 
 from qlease.devices.clock import NetworkClock
-from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.devices.kernel.tables import NEVER_NS
+from qlease.devices.messages import SchedulePart
+from qlease.model.time_units import MILLISECOND
 
-# Below this busy fraction most of the time is per turn, so the measured cost of a row is only an upper bound.
-MIN_MEASURED_BUSY_FRACTION: Final = 0.5
-MAX_BUSY_FRACTION: Final = 0.85
-# A lower cost is reported as none.
-MIN_COST_NS: Final = 500
-MEMORY_HALF_LIFE_NS: Final = 2 * SECOND
+# An executor's window is the number of rows that it has processed in this much busy time.
+WINDOW_BUSY_NS: Final = 60 * MILLISECOND
+# It covers at most this many turns. The unused window of a fast host would take long to follow a slowdown.
+MAX_WINDOW_TURN_COUNT: Final = 32
+# With few rows, the busy time is spent on other work.
+MIN_WINDOW_ROW_COUNT: Final = 32
+# The region's own runs and those of the backbone share each window, and each kind keeps this much of it.
+MIN_WINDOW_SHARE: Final = 1 / 4
 # A local operation sends no message, so it counts as this share of a row.
 LOCAL_ROW_WEIGHT: Final = 0.2
-# The share of each worker's recent rows that an update of the costs keeps.
-ROW_COUNT_DECAY: Final = 0.9
-# A cost from a few rows can be far too high, and only more rows correct it. A real backlog this long causes a rollback.
-MAX_BACKLOG_NS: Final = 250 * MILLISECOND
 
 
-class RowCostMeter:
-    """On an executor. `cost_ns` is its time per row while it is busy, and falls towards 0 afterwards."""
-
-    def __init__(self) -> None:
-        self.cost_ns = self._row_count = 0.0
-
-    def add_rows(self, step_count: int, local_count: int) -> None:
-        self._row_count += step_count + LOCAL_ROW_WEIGHT * local_count
-
-    def add_interval(self, elapsed_ns: int, busy_ns: int) -> None:
-        row_count, self._row_count = self._row_count, 0.0
-        remembered_ns = self.cost_ns * 0.5 ** (elapsed_ns / MEMORY_HALF_LIFE_NS)
-        if row_count < 1:
-            self.cost_ns = remembered_ns
-        elif busy_ns > MIN_MEASURED_BUSY_FRACTION * elapsed_ns:
-            self.cost_ns = busy_ns / row_count
-        else:
-            self.cost_ns = min(remembered_ns, busy_ns / row_count)
-        self.cost_ns *= self.cost_ns >= MIN_COST_NS
+def count_rows(step_count: int, local_count: int) -> float:
+    return step_count + LOCAL_ROW_WEIGHT * local_count
 
 
-class BacklogEstimator:
-    """On a controller. `costs_ns` has the last `RowCostMeter.cost_ns` of each worker that it sends rows to.
+def count_part_rows(part: SchedulePart) -> float:
+    return count_rows(part.steps.row_count, part.locals.row_count)
 
-    By `drained_ns` they have all processed their rows.
+
+class RowWindow:
+    """On an executor. Idle time leaves `row_count` unchanged, so it still holds for the next epoch after a rollback.
+
+    `turn_ns` is the duration of the shorter of the last two turns with rows, which omits a stall.
     """
 
-    def __init__(self, clock: NetworkClock) -> None:
+    def __init__(self) -> None:
+        self.row_count: float = MIN_WINDOW_ROW_COUNT
+        self._new_row_count = 0.0
+        self._earlier_busy_ns = self._last_turn_ns = self.turn_ns = 0
+
+    def add_rows(self, step_count: int, local_count: int) -> None:
+        self._new_row_count += count_rows(step_count, local_count)
+
+    def record_turn(self, busy_ns: int) -> None:
+        if not self._new_row_count:
+            self._earlier_busy_ns = min(self._earlier_busy_ns + busy_ns, WINDOW_BUSY_NS // 4)
+            return
+        self.turn_ns, self._last_turn_ns = min(busy_ns, self._last_turn_ns), busy_ns
+        share = max((self._earlier_busy_ns + busy_ns) / WINDOW_BUSY_NS, 1 / MAX_WINDOW_TURN_COUNT)
+        row_count = self._new_row_count / share if share > 1 else self._new_row_count + (1 - share) * self.row_count
+        self.row_count = max(row_count, MIN_WINDOW_ROW_COUNT)
+        self._new_row_count = self._earlier_busy_ns = 0
+
+
+class _SentPart(NamedTuple):
+    part: SchedulePart
+    row_count: float
+    sent_ns: int
+
+
+@dataclass(slots=True)
+class _Account:
+    """One child's unprocessed `parts` have `row_count` rows. `rows_per_ns` is that of the last turn's part."""
+
+    window: float = math.inf
+    round_trip_ns: int = 0
+    heard_ns: int = 0
+    parts: deque[_SentPart] = field(default_factory=deque)
+    row_count: float = 0.0
+    rows_per_ns: float = 0.0
+
+
+class Credit(NamedTuple):
+    """The next part may cover `span_ns` of declared time. If that is 0, the wait ends by `expires_ns`."""
+
+    span_ns: int = NEVER_NS
+    expires_ns: int = NEVER_NS
+
+
+class CreditAccounts:
+    """The rows of one scheduler that its children have not processed yet.
+
+    A child that has been silent for `timeout_ns` has late steps already, and delays the others no longer.
+    """
+
+    def __init__(self, clock: NetworkClock, timeout_ns: int) -> None:
         self._clock = clock
-        self.costs_ns: dict[int, float] = {}
-        self._done_ns: dict[int, int] = {}
-        self._row_counts: dict[int, float] = {}
-        self.drained_ns = 0
+        self._timeout_ns = timeout_ns
+        self._accounts: dict[int, _Account] = {}
 
-    def update_costs(self, costs_ns: dict[int, float]) -> float:
-        """Set `costs_ns`, and return the cost of one more row to the worker that would be the last to finish.
+    def begin_turn(self) -> None:
+        """Precedes the calls of `add_part` for one turn's schedule."""
+        for account in self._accounts.values():
+            account.rows_per_ns = 0.0
 
-        Rows divide among the workers as they have recently. One that gets few has a high cost, but delays no other.
-        """
-        self.costs_ns, row_counts = costs_ns, self._row_counts
-        if not (total_count := sum(row_counts.values())):
-            return max(costs_ns.values(), default=0)
-        self._row_counts = {worker: ROW_COUNT_DECAY * count for worker, count in row_counts.items() if count >= 1}
-        return max(costs_ns.get(worker, 0) * count for worker, count in row_counts.items()) / total_count
+    def add_part(self, worker: int, part: SchedulePart, span_ns: int) -> None:
+        """Charge `worker` for `part`, which covers `span_ns` of declared time."""
+        if (account := self._accounts.get(worker)) is not None:
+            row_count = count_part_rows(part)
+            account.parts.append(_SentPart(part, row_count, self._clock.real_ns))
+            account.row_count += row_count
+            account.rows_per_ns = row_count / span_ns
 
-    def add_rows(self, worker: int, step_count: int, local_count: int) -> None:
-        now_ns, row_count = self._clock.real_ns, step_count + LOCAL_ROW_WEIGHT * local_count
-        self._row_counts[worker] = self._row_counts.get(worker, 0) + row_count
-        work_ns = round(row_count * self.costs_ns.get(worker, 0) / MAX_BUSY_FRACTION)
-        self._done_ns[worker] = min(max(self._done_ns.get(worker, now_ns), now_ns) + work_ns, now_ns + MAX_BACKLOG_NS)
-        self.drained_ns = max(self.drained_ns, self._done_ns[worker])
+    def remove_part(self, worker: int, part: SchedulePart) -> None:
+        """Return the credits of `part`, which was processed or cancelled. A part of another scheduler is ignored."""
+        if (account := self._accounts.get(worker)) is not None:
+            for index, sent in enumerate(account.parts):
+                if sent.part is part:
+                    del account.parts[index]
+                    account.row_count = account.row_count - sent.row_count if account.parts else 0.0
+                    return
+
+    def set_window(self, worker: int, row_count: float, round_trip_ns: int) -> None:
+        """Take a child's window. The rows of one `round_trip_ns` are in transit, and so are no backlog."""
+        if (account := self._accounts.get(worker)) is None:
+            account = self._accounts[worker] = _Account()
+        account.window = row_count * (1 + round_trip_ns / WINDOW_BUSY_NS)
+        account.round_trip_ns, account.heard_ns = round_trip_ns, self._clock.real_ns
+
+    def get_row_count(self, worker: int) -> float:
+        """Return the rows that `worker` has not processed."""
+        return self._accounts[worker].row_count if worker in self._accounts else 0.0
+
+    def remove_worker(self, worker: int) -> None:
+        self._accounts.pop(worker, None)
+
+    def compute_credit(self, tick_ns: int) -> Credit:
+        """A part takes at most half of a window, so that the next is on its way meanwhile."""
+        credit = Credit()
+        for account, expires_ns in self._list_live_accounts():
+            free_count, half_count = account.window - account.row_count, account.window / 2
+            if free_count <= 0 or free_count < min(half_count, account.rows_per_ns * tick_ns):
+                if credit.span_ns or expires_ns > credit.expires_ns:
+                    credit = Credit(0, expires_ns)
+            elif (row_count := min(free_count, half_count)) < account.rows_per_ns * credit.span_ns:
+                credit = Credit(math.ceil(row_count / account.rows_per_ns))
+        return credit
+
+    def compute_total_window(self) -> float:
+        """Return how many more rows fit in every window, if they divide among the children as in the last turn."""
+        accounts = [account for account, _ in self._list_live_accounts() if account.rows_per_ns]
+        spans_ns = (max(account.window - account.row_count, 0) / account.rows_per_ns for account in accounts)
+        return min(spans_ns) * sum(account.rows_per_ns for account in accounts) if accounts else math.inf
+
+    def _list_live_accounts(self) -> list[tuple[_Account, int]]:
+        """Return the accounts that limit the scheduler, and until when."""
+        live_accounts = []
+        for account in self._accounts.values():
+            since_ns = account.parts[0].sent_ns if account.parts else account.heard_ns
+            if (expires_ns := since_ns + account.round_trip_ns + self._timeout_ns) > self._clock.real_ns:
+                live_accounts.append((account, expires_ns))
+        return live_accounts

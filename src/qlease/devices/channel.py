@@ -4,9 +4,10 @@ from collections import deque
 from collections.abc import Callable
 from itertools import islice
 
+from qlease.devices.backpressure import count_part_rows
 from qlease.devices.host import DeviceHost
 from qlease.devices.latency import RoundTripEstimator
-from qlease.devices.messages import ChannelMessage, Frame, SchedulePart
+from qlease.devices.messages import ChannelMessage, Frame, SchedulePart, Window
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
 from qlease.protocol.node import Environment, Kind, encode_payload
 
@@ -23,6 +24,8 @@ class Channel:
     When the peer restarts, messages in flight are lost. That and the first contact call `handle_reset`.
     Frames have arrived in both directions since `contact_ns`. A channel that `joins_controllers` passes no stalls on,
     so that those of one host lengthen only its own region's lookahead.
+
+    Each frame of the peer calls `handle_credit` with the parts that it has processed since the last one.
     """
 
     def __init__(
@@ -34,6 +37,7 @@ class Channel:
         joins_controllers: bool,
         handle_message: Callable[[ChannelMessage], None],
         handle_reset: Callable[[], None],
+        handle_credit: Callable[[list[SchedulePart]], None],
     ) -> None:
         self._environment = environment
         self._host = host
@@ -43,13 +47,14 @@ class Channel:
         self.joins_controllers = joins_controllers
         self._handle_message = handle_message
         self._handle_reset = handle_reset
+        self._handle_credit = handle_credit
         self.outbox: list[ChannelMessage] = []
         self.heard_ns = self.contact_ns = self._resend_ns = self._next_sample_ns = timeline.now_ns
         self._sent_ns = timeline.now_ns - KEEPALIVE_INTERVAL_NS
         self.sent_frame_count = 0
         self.latency = RoundTripEstimator()
         self._peer_incarnation = self.peer_relay_round_trip_ns = self.peer_lookahead_ns = self.peer_poll_interval_ns = 0
-        self.peer_row_cost_ns = 0.0
+        self.window = self.peer_window = self._sent_window = Window()
         self._reset_sequences()
 
     def _reset_sequences(self) -> None:
@@ -57,6 +62,9 @@ class Channel:
         self._early_frames: dict[int, Frame] = {}
         self._sent_sequence = self._received_sequence = 0
         self._is_acknowledgement_due = False
+        self._unacknowledged_row_count = 0.0
+        # Those that the peer has acknowledged, but not processed.
+        self._queued_parts: list[SchedulePart] = []
         # A lower bound on the peer's clock minus ours, as of `heard_ns`.
         self._peer_offset_ns = -(1 << 62)
 
@@ -78,8 +86,18 @@ class Channel:
             is_peer_silent = now_ns - self.heard_ns > 2 * KEEPALIVE_INTERVAL_NS
             for sequence, messages in islice(self._unacknowledged, 1 if is_peer_silent else MAX_RESENT_FRAMES):
                 self._send_frame(sequence, messages)
-        interval_ns = ACKNOWLEDGEMENT_DELAY_NS if self._is_acknowledgement_due else KEEPALIVE_INTERVAL_NS
-        if now_ns - self._sent_ns >= interval_ns:
+
+    def send_acknowledgement(self) -> None:
+        """Call this after each turn. Credits wait for the next frame, unless the peer may be short of them."""
+        is_due = self._is_acknowledgement_due or self._sent_window.queued_row_count
+        interval_ns = ACKNOWLEDGEMENT_DELAY_NS if is_due else KEEPALIVE_INTERVAL_NS
+        processed_count = (
+            self._sent_window.queued_row_count + self._unacknowledged_row_count - self.window.queued_row_count
+        )
+        is_awaited = (
+            processed_count > self.window.row_count / 4 or self.window.row_count < self._sent_window.row_count / 2
+        )
+        if is_awaited or self._timeline.now_ns - self._sent_ns >= interval_ns:
             self._send_frame(0, [])
 
     def handle_frame(self, frame: Frame) -> None:
@@ -98,7 +116,7 @@ class Channel:
         self.heard_ns = now_ns
         self.contact_ns = max(self.contact_ns, now_ns - frame.silence_ns)
         self.peer_relay_round_trip_ns, self.peer_lookahead_ns = frame.relay_round_trip_ns, frame.lookahead_ns
-        self.peer_row_cost_ns, self.peer_poll_interval_ns = frame.row_cost_ns, frame.poll_interval_ns
+        self.peer_window, self.peer_poll_interval_ns = frame.window, frame.poll_interval_ns
         if not self.joins_controllers:
             pacing = self._host.pacing
             pacing.record_stall(frame.stall_ns)
@@ -109,8 +127,9 @@ class Channel:
             self.latency.add_sample(now_ns - frame.echo_ns - (now_ns - self._sent_ns) // CLOCK_DRIFT_DIVISOR)
         unacknowledged = self._unacknowledged
         while unacknowledged and unacknowledged[0][0] <= frame.acknowledged_sequence:
-            unacknowledged.popleft()
+            self._queued_parts += (item for item in unacknowledged.popleft()[1] if isinstance(item, SchedulePart))
             self._resend_ns = now_ns + RESEND_TIMEOUT_NS
+        self._handle_credit(self._take_processed_parts())
         if frame.has_gap and unacknowledged and unacknowledged[0][0] == frame.acknowledged_sequence + 1:
             # The timeout is longer than an idle testbed's lookahead, so waiting for it would cost a rollback.
             self._send_frame(*unacknowledged[0])
@@ -126,6 +145,15 @@ class Channel:
         if is_new_peer or is_early:
             self._send_frame(0, [])
 
+    def _take_processed_parts(self) -> list[SchedulePart]:
+        parts, row_count = self._queued_parts, self.peer_window.queued_row_count
+        count = len(parts)
+        while count and row_count >= 1:
+            count -= 1
+            row_count -= count_part_rows(parts[count])
+        self._queued_parts = parts[count:]
+        return parts[:count]
+
     def _adopt_peer(self, incarnation: int) -> None:
         if self._peer_incarnation:
             self.outbox.clear()
@@ -139,11 +167,13 @@ class Channel:
             if isinstance(message, SchedulePart):
                 age_ns = frame.sent_ns - message.clock_ns
                 message.clock_ns = frame.echo_ns - age_ns - abs(age_ns) // CLOCK_DRIFT_DIVISOR
+                self._unacknowledged_row_count += count_part_rows(message)
             self._handle_message(message)
 
     def _send_frame(self, sequence: int, messages: list[ChannelMessage]) -> None:
         self._sent_ns = now_ns = self._timeline.now_ns
-        self._is_acknowledgement_due = False
+        self._is_acknowledgement_due, self._unacknowledged_row_count = False, 0.0
+        self._sent_window = self.window
         echo_ns = now_ns + self._peer_offset_ns - (now_ns - self.heard_ns) // CLOCK_DRIFT_DIVISOR
         self._send(
             Frame(
@@ -159,9 +189,10 @@ class Channel:
                 self._host.relay.latency.round_trip_ns,
                 now_ns - self.heard_ns,
                 self._host.pacing.lookahead_ns,
-                self._host.pacing.row_cost_ns,
+                0.0,
                 self._host.pacing.poll_interval_ns,
                 bool(self._early_frames) and not sequence,
+                self.window,
             )
         )
 

@@ -1,5 +1,7 @@
 """Messages between workers. Those of a channel never carry a measurement bit; those through a relay do."""
 
+import math
+
 import msgspec
 
 from qlease.protocol.row_blocks import RowBlock
@@ -50,12 +52,24 @@ class LinkShares(msgspec.Struct, array_like=True, gc=False, tag=3):
 ChannelMessage = RunReady | SchedulePart | BackbonePart | LinkShares
 
 
+class Window(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """To a worker's parent: at most `row_count` rows should be outstanding.
+
+    Of those that the frame acknowledges, `queued_row_count` are not processed yet. A turn with rows takes `turn_ns`.
+    """
+
+    row_count: float = math.inf
+    queued_row_count: float = 0.0
+    turn_ns: int = 0
+
+
 class Frame(msgspec.Struct, array_like=True, gc=False):
     """Messages from one worker to another. A `sequence` of 0 carries none.
 
     `echo_ns` is a lower bound on the receiver's clock at `sent_ns`, which is on the sender's clock. `stall_ns`,
-    `relay_round_trip_ns`, `lookahead_ns`, `row_cost_ns` and `poll_interval_ns` are the sender's.
+    `relay_round_trip_ns`, `lookahead_ns` and `poll_interval_ns` are the sender's.
     It has not heard the receiver for `silence_ns`. With `has_gap`, it holds frames beyond the one that it awaits.
+    Release 0.7.0 sends no `window`, and reads `row_cost_ns`, which is now always 0.
     """
 
     incarnation: int
@@ -73,6 +87,7 @@ class Frame(msgspec.Struct, array_like=True, gc=False):
     row_cost_ns: float = 0.0
     poll_interval_ns: int = 0
     has_gap: bool = False
+    window: Window = Window()
 
 
 class RelayBatch(msgspec.Struct, array_like=True, gc=False):

@@ -37,6 +37,9 @@ TICKS_PER_BACKBONE_BUFFER: Final = 3
 # waits for passes each of them twice.
 EXECUTOR_HOLD_SHARE: Final = 1 / 6
 RELAY_HOLD_SHARE: Final = 1 / 24
+# A step waits for the two turns of a window, and its bits for two each at the tracker and at the processor that needs
+# them. The duration of a turn is two turns old when the controller learns it.
+BACKLOG_TURN_COUNT: Final = 8
 # On its way to a processor that waits for it, a bit can be held for a tick by this many senders and relays.
 _HOLD_COUNT: Final = 5
 
@@ -46,7 +49,7 @@ class Pacing:
 
     If it cannot keep `pause_lead_ns`, its links pause. That is longer under load, to leave executors time for a stall.
     `stall_ns` is the longest recent wait of a message or a timer, on this worker or one that has told it.
-    `row_cost_ns` is what a row of its parent costs this worker, or the executors of its region together.
+    `backlog_ns` is how long a step and its bits can wait for the recent turns of an executor.
     Unless `poll_interval_ns` is 0, the worker handles its messages and timers together at that interval.
     A row joins the open report at most `report_wait_ns` before its declared time, because the report waits for that.
     """
@@ -61,8 +64,8 @@ class Pacing:
         lease_ns = compute_timeouts(testbed, settings).lease_ns
         self.max_wait_ns = min(compute_max_report_wait_ns(testbed, settings), lease_ns // 2)
         self.max_lead_ns = compute_max_lookahead_ns(testbed, settings) - MIN_BUFFER_NS
-        self.stall_ns = self._earlier_stall_ns = 0
-        self._load = self.row_cost_ns = 0.0
+        self.stall_ns = self._earlier_stall_ns = self.backlog_ns = self.lookahead_ns = 0
+        self._load = 0.0
         self.update_durations(0, 0, 1)
 
     def record_stall(self, duration_ns: int) -> None:
@@ -72,13 +75,17 @@ class Pacing:
         """Take the delay of a timer or a message, which is a stall as far as it exceeds the poll interval."""
         self.record_stall(duration_ns - self.poll_interval_ns)
 
+    def record_executor_turn(self, duration_ns: int) -> None:
+        self.backlog_ns = max(self.backlog_ns, BACKLOG_TURN_COUNT * duration_ns)
+        self.lookahead_ns = max(self.lookahead_ns, min(self.backlog_ns + self.stall_ns, self.max_wait_ns))
+
     def update_durations(self, path_ns: int, herald_count: int, elapsed_ns: int) -> None:
         """Follow the slowest `compute_path_ns` of an executor, and the heralds of the last `elapsed_ns`."""
         kept_share = 0.5 ** (elapsed_ns / HALF_LIFE_NS)
         self._earlier_stall_ns = max(
             int(kept_share ** (1 / LOADED_MEMORY_FACTOR) * self._earlier_stall_ns), int(kept_share * self.stall_ns)
         )
-        self.stall_ns = int(kept_share * self.stall_ns)
+        self.stall_ns, self.backlog_ns = int(kept_share * self.stall_ns), int(kept_share * self.backlog_ns)
         self._load += (1 - kept_share) * (herald_count * SECOND / elapsed_ns / FULL_LOAD_HERALD_RATE - self._load)
         lead_ns = (
             path_ns + _HOLD_COUNT * self.min_tick_ns - self._hidden_hold_ns + min(self.stall_ns, MAX_LEAD_STALL_NS)
@@ -87,6 +94,7 @@ class Pacing:
         self.report_wait_ns = max(self.max_wait_ns - max(path_ns, REPORT_STALL_MARGIN_NS), 0)
         loaded_ns = round(min(self._load, 1) * (LOADED_LOOKAHEAD_NS + self._earlier_stall_ns))
         needed_ns = max(self._min_lookahead_ns, loaded_ns, 2 * (self.lead_ns + self._hidden_hold_ns) + self.stall_ns)
+        needed_ns = max(needed_ns, self.backlog_ns + self.stall_ns)
         self.lookahead_ns = min(needed_ns, max(self.max_wait_ns, self.lead_ns + MIN_BUFFER_NS))
         loaded_ns = min(loaded_ns, self.lookahead_ns)
         self.pause_lead_ns = max(self.lead_ns, loaded_ns // 2, loaded_ns - 2 * MAX_LOADED_TICK_NS)

@@ -105,7 +105,7 @@ class Worker:
         self._faulted_sessions: dict[ShardSession, None] = {}
         self._starting_sessions: dict[ShardSession, None] = {}
         self._is_idle = True
-        self._lag_ns = self._busy_ns = self._window_busy_ns = 0
+        self._lag_ns = self._window_busy_ns = 0
         self._busy_fraction = 0.0
         self._heartbeat_status: tuple[int, WorkerStatus] | None = None
         timeline.schedule(timeline.now_ns, self._run_timers, timeline.now_ns)
@@ -156,9 +156,8 @@ class Worker:
         while self._faulted_sessions:
             self._faulted_sessions.popitem()[0].seal_report()
         self._clock.read_clock()
-        self._busy_ns, self._turn_start_ns = self._busy_ns + timeline.now_ns - start_ns, None
-        if self._controller:
-            self._controller.record_turn(timeline.now_ns - start_ns)
+        self._window_busy_ns, self._turn_start_ns = self._window_busy_ns + timeline.now_ns - start_ns, None
+        self._finish_turn(timeline.now_ns - start_ns)
         devices_ns = [part.get_next_due_ns() for part in (self._controller, self._processor) if part]
         due_ns = timeline.now_ns if self._starting_sessions else min([NEVER_NS, *devices_ns]) - self._clock.offset_ns
         if due_ns > timeline.now_ns:
@@ -224,6 +223,17 @@ class Worker:
             session.are_heralds_listed for session in self._host.sessions.values()
         )
 
+    def _finish_turn(self, busy_ns: int) -> None:
+        """Return the credits for the rows that this turn has processed."""
+        if self._controller:
+            self._controller.record_turn(busy_ns)
+            if isinstance(self._controller, RegionalController):
+                self._channels[self._parent].window = self._controller.backbone_window
+        elif self._processor:
+            self._channels[self._parent].window = self._processor.finish_turn(busy_ns)
+        for channel in self._channels.values():
+            channel.send_acknowledgement()
+
     def _get_heartbeat_status(self) -> WorkerStatus:
         """Under load the heartbeats to all shards share a status, which has a counter for each link."""
         now_ns, max_age_ns = self._timeline.now_ns, HEARTBEAT_INTERVAL_NS * bool(self._host.pacing.poll_interval_ns)
@@ -238,7 +248,8 @@ class Worker:
         return BackboneController(*arguments) if layout.regional_controllers else Controller(*arguments, Scheduler)
 
     def _build_channel(self, peer: int) -> Channel:
-        handlers = (partial(self._handle_channel_message, peer), partial(self._handle_peer_start, peer))
+        methods = (self._handle_channel_message, self._handle_peer_start, self._handle_credit)
+        handlers = (partial(methods[0], peer), partial(methods[1], peer), partial(methods[2], peer))
         joins_controllers = {peer, self._index} <= {self._layout.controller, *self._layout.regional_controllers}
         name = get_worker_name(peer)
         return Channel(self._environment, self._host, self._incarnation, name, joins_controllers, *handlers)
@@ -272,6 +283,11 @@ class Worker:
             for number in self._host.runs:
                 if not (self._processor and number in self._processor.loads):
                     self._send_message(peer, RunReady(number))
+
+    def _handle_credit(self, peer: int, parts: list[SchedulePart]) -> None:
+        if self._controller and peer != self._parent:
+            channel = self._channels[peer]
+            self._controller.return_credits(peer, parts, channel.peer_window, channel.latency.round_trip_ns)
 
     def _add_relayed_rows(self, rows: bytes) -> None:
         if self._processor:
@@ -417,17 +433,10 @@ class Worker:
                 del host.deferred[run]
 
     def _update_load(self) -> None:
-        pacing, now_ns, busy_ns, self._busy_ns = self._host.pacing, self._timeline.now_ns, self._busy_ns, 0
-        self._window_busy_ns += busy_ns
+        now_ns = self._timeline.now_ns
         if now_ns - self._window_start_ns >= LOAD_WINDOW_NS:
             self._busy_fraction = self._window_busy_ns / (now_ns - self._window_start_ns)
             self._window_busy_ns, self._window_start_ns = 0, now_ns
-        if self._controller:
-            costs_ns = {peer: item.peer_row_cost_ns for peer, item in self._channels.items() if peer != self._parent}
-            pacing.row_cost_ns = self._controller.backlog.update_costs(costs_ns)
-        elif self._processor:
-            self._processor.cost_meter.add_interval(now_ns - self._paced_ns, busy_ns)
-            pacing.row_cost_ns = self._processor.cost_meter.cost_ns
 
     def _update_pacing(self, timer_delay_ns: int) -> None:
         """Follow the stalls, the slowest path and the load, and sample how long the controller has paused."""

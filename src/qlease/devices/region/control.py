@@ -1,13 +1,13 @@
 """A controller: it computes the schedule of its runs a lookahead before the clock, and owns their pairs."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from typing import Final, Generic, TypeVar
 
 from msgspec.structs import replace
 
-from qlease.devices.backpressure import BacklogEstimator
+from qlease.devices.backpressure import CreditAccounts
 from qlease.devices.herald_copier import HeraldCopier
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel.loading import load_plan_in_steps
@@ -15,7 +15,7 @@ from qlease.devices.kernel.plan_check import check_routes
 from qlease.devices.kernel.scheduler import Schedule, Scheduler
 from qlease.devices.kernel.tables import NEVER_NS, RESERVATION_ROW, Records
 from qlease.devices.load_queue import LoadQueue
-from qlease.devices.messages import BackbonePart, ChannelMessage, RunReady, SchedulePart
+from qlease.devices.messages import BackbonePart, ChannelMessage, RunReady, SchedulePart, Window
 from qlease.devices.region import tracing
 from qlease.devices.region.grouping import NO_ROWS, pack_groups, select_rows
 from qlease.devices.region.reporting import report_heralds
@@ -27,8 +27,6 @@ from qlease.protocol.reports import ReadyReport, RunPlan
 MAX_EVENTS_PER_TURN: Final = 32_768
 # A worker with real-time priority would otherwise starve the other processes of a one-core host, such as a tunnel's.
 MAX_BUSY_FRACTION: Final = 0.85
-# A step can wait for the turn of its executor that is under way, and for its own. So can its bits.
-BACKLOG_WAIT_COUNT: Final = 4
 
 SchedulerT = TypeVar("SchedulerT", bound=Scheduler, covariant=True)
 
@@ -61,7 +59,10 @@ class Controller(Generic[SchedulerT]):
         self._events = host.events
         self._send_message = send_message
         self._pacing = host.pacing
-        self.backlog = BacklogEstimator(host.events)
+        self._credits = CreditAccounts(host.events, host.pacing.max_wait_ns)
+        # The declared time that the last turn covered, and whether a child has fallen behind since.
+        self._span_ns = 1
+        self._is_child_behind = False
         self._herald_count = self._pause_ns = self._idle_until_ns = 0
         seed = host.random.getrandbits(64)
         self.scheduler = scheduler_type(
@@ -105,6 +106,16 @@ class Controller(Generic[SchedulerT]):
             waiting.ready_ns = max(waiting.ready_ns, message.time_ns)
             self._queue_if_ready(self._host.runs[message.run])
 
+    def return_credits(self, worker: int, parts: list[SchedulePart], window: Window, round_trip_ns: int) -> None:
+        """Take the `parts` that a child has processed, and its window."""
+        round_trip_ns += self.copier.latency.round_trip_ns
+        self._credits.set_window(worker, window.row_count, round_trip_ns)
+        if parts:
+            self._pacing.record_executor_turn(window.turn_ns)
+            self._is_child_behind |= window.turn_ns > self._pacing.tick_ns
+        for part in parts:
+            self._credits.remove_part(worker, part)
+
     def resume_runs(self) -> None:
         numbers, self._unleased_runs = self._unleased_runs, {}
         for number in numbers:
@@ -127,6 +138,7 @@ class Controller(Generic[SchedulerT]):
 
     def handle_restart(self, worker: int) -> None:
         """Roll back the runs whose steps an earlier process of `worker` may have lost, and await it for the others."""
+        self._credits.remove_worker(worker)
         for number in [number for number, children in self._children.items() if worker in children]:
             if number in self._waiting:
                 self._waiting[number].missing_workers.add(worker)
@@ -170,12 +182,7 @@ class Controller(Generic[SchedulerT]):
             if not self._is_leased(session.expires_ns):
                 for number in sorted(self._started.intersection(session.leases)):
                     host.fault_run(host.runs[number], "lease_expired")
-        backlog_ns = max(self.backlog.drained_ns - events.real_ns, 0)
-        earliest_ns = events.real_ns + self._pacing.pause_lead_ns + BACKLOG_WAIT_COUNT * backlog_ns
-        horizon_ns = self._get_horizon_ns()
-        if self._pacing.row_cost_ns:
-            # An executor takes a part as a whole, so a long one would delay its first steps.
-            horizon_ns = min(horizon_ns, max(earliest_ns, self.scheduler.next_event_ns) + self._pacing.tick_ns)
+        earliest_ns, horizon_ns = self._choose_interval()
         self._pause_ns += (pause_ns := self.scheduler.advance(earliest_ns, horizon_ns, MAX_EVENTS_PER_TURN))
         if self._gate:
             self._gate.pause_ns += pause_ns
@@ -190,12 +197,34 @@ class Controller(Generic[SchedulerT]):
         for number in self.scheduler.take_faulted_runs():
             host.fault_run(host.runs[number], "attempt_limit")
 
+    def _choose_interval(self) -> tuple[int, int]:
+        """Return the earliest declared time of this turn's events, and the latest that the credits allow.
+
+        A child that is behind cannot take the further rows of a longer lookahead, so it gets its lead from a pause.
+        """
+        pacing, credit = self._pacing, self._credits.compute_credit(self._pacing.tick_ns)
+        earliest_ns = self._events.real_ns + pacing.pause_lead_ns
+        if self._is_child_behind or credit.span_ns < pacing.tick_ns:
+            max_wait_ns = max(pacing.lookahead_ns - pacing.pause_lead_ns - min(pacing.tick_ns, credit.span_ns), 0)
+            earliest_ns += min(pacing.backlog_ns, max_wait_ns) if credit.span_ns else max_wait_ns
+        start_ns = max(earliest_ns, self.scheduler.next_event_ns)
+        horizon_ns = min(self._get_horizon_ns(), start_ns + credit.span_ns - 1)
+        self._span_ns, self._is_child_behind = max(horizon_ns - start_ns, pacing.min_tick_ns, 1), False
+        if credit.span_ns:
+            self._credits.begin_turn()
+        return earliest_ns, horizon_ns
+
     def _get_turn_due_ns(self) -> int:
-        """Return when the horizon is one tick beyond the next event, and beyond the waits for the backlog."""
+        """Return when the horizon is one tick beyond the next event, and every child has credits."""
         pacing, end_ns = self._pacing, self.scheduler.next_event_ns + self._pacing.tick_ns
-        max_backlog_ns = max(pacing.lookahead_ns - pacing.pause_lead_ns - pacing.tick_ns, 0) // BACKLOG_WAIT_COUNT
-        due_ns = max(end_ns - pacing.lookahead_ns, self.backlog.drained_ns - max_backlog_ns)
-        return due_ns if end_ns <= self._get_limit_ns() else NEVER_NS
+        if end_ns > self._get_limit_ns():
+            return NEVER_NS
+        if (due_ns := end_ns - pacing.lookahead_ns) > self._events.real_ns:
+            return due_ns
+        if (credit := self._credits.compute_credit(pacing.tick_ns)).span_ns:
+            return due_ns
+        self._is_child_behind = True
+        return credit.expires_ns
 
     def _get_limit_ns(self) -> int:
         """Return the network time beyond which events depend on a message that has not arrived."""
@@ -257,21 +286,32 @@ class Controller(Generic[SchedulerT]):
         self._send_rows(real_ns, real_ns - self._events.offset_ns, schedule.steps, schedule.locals)
 
     def _send_rows(self, time_ns: int, clock_ns: int, steps: Records, local_rows: Records) -> None:
-        """Send the rows to their executors. The first two arguments are those of `SchedulePart`."""
+        for worker, part in self._build_parts(time_ns, clock_ns, steps, local_rows):
+            self._send_part(worker, part)
+
+    def _build_parts(
+        self, time_ns: int, clock_ns: int, steps: Records, local_rows: Records
+    ) -> Iterator[tuple[int, SchedulePart]]:
+        """Yield each executor with its rows. The first two arguments are those of `SchedulePart`."""
         worker_count = self._worker_count
         step_blocks, local_blocks = (pack_groups(rows, rows["worker"], worker_count) for rows in (steps, local_rows))
         for worker in sorted(step_blocks.keys() | local_blocks.keys()):
             part = SchedulePart(time_ns, clock_ns, step_blocks.get(worker, NO_ROWS), local_blocks.get(worker, NO_ROWS))
-            self._send_part(worker, part)
+            yield worker, part
 
     def _send_part(self, worker: int, part: SchedulePart | BackbonePart) -> None:
+        self._credits.add_part(worker, part, self._span_ns)
+        self._send_when_stored(worker, part, self._credits)
+
+    def _send_when_stored(self, worker: int, part: SchedulePart | BackbonePart, credits: CreditAccounts) -> None:
         """No other worker learns of a pair before its herald is stored. A region needs the backbone's time anyway."""
 
         def send_part(are_heralds_stored: bool) -> None:
             if are_heralds_stored:
                 self._send_message(worker, part)
-            elif isinstance(part, BackbonePart):
+                return
+            credits.remove_part(worker, part)
+            if isinstance(part, BackbonePart):
                 self._send_message(worker, replace(part, steps=NO_ROWS, locals=NO_ROWS))
 
-        self.backlog.add_rows(worker, part.steps.row_count, part.locals.row_count)
         self.copier.call_when_stored(send_part)

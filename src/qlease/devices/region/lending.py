@@ -7,12 +7,13 @@ from typing import Final
 
 import numpy as np
 
+from qlease.devices.backpressure import MIN_WINDOW_SHARE, CreditAccounts
 from qlease.devices.host import DeviceHost, FaultCause, Run
 from qlease.devices.kernel import tables
 from qlease.devices.kernel.scheduler import Schedule
 from qlease.devices.kernel.sharing import RegionScheduler
 from qlease.devices.kernel.tables import NEVER_NS, Records
-from qlease.devices.messages import BackbonePart, ChannelMessage, LinkShares, RunReady
+from qlease.devices.messages import BackbonePart, ChannelMessage, LinkShares, RunReady, SchedulePart, Window
 from qlease.devices.region import tracing
 from qlease.devices.region.control import Controller
 from qlease.devices.region.grouping import select_rows
@@ -71,6 +72,20 @@ class RegionalController(Controller[RegionScheduler]):
         self._used_ns, self._needed_shares = np.zeros((2, len(host.testbed.links)))
         self._parts: list[tuple[int, int, Schedule]] = []
         self._forward_ns = NEVER_NS
+        self._backbone_credits = CreditAccounts(host.events, host.pacing.max_wait_ns)
+        self.backbone_window = Window()
+
+    def return_credits(self, worker: int, parts: list[SchedulePart], window: Window, round_trip_ns: int) -> None:
+        """Each kind of run gets the part of the window that the other has left, and at least `MIN_WINDOW_SHARE`."""
+        own_count, lent_count = (credits.get_row_count(worker) for credits in (self._credits, self._backbone_credits))
+        own_window, lent_window = (
+            max(window.row_count - count, MIN_WINDOW_SHARE * window.row_count) for count in (lent_count, own_count)
+        )
+        super().return_credits(worker, parts, Window(own_window, turn_ns=window.turn_ns), round_trip_ns)
+        self._backbone_credits.set_window(worker, lent_window, round_trip_ns + self._pacing.tick_ns)
+        for part in parts:
+            self._backbone_credits.remove_part(worker, part)
+        self.backbone_window = Window(self._backbone_credits.compute_total_window())
 
     def add_run(self, plan: RunPlan) -> None:
         super().add_run(plan)
@@ -90,6 +105,7 @@ class RegionalController(Controller[RegionScheduler]):
 
     def handle_restart(self, worker: int) -> None:
         super().handle_restart(worker)
+        self._backbone_credits.remove_worker(worker)
         if worker == self._backbone:
             self._fault_lent_runs("peer_restart")
             self._set_listed_runs(set())
@@ -116,6 +132,7 @@ class RegionalController(Controller[RegionScheduler]):
         if len(schedule.steps) or len(schedule.locals):
             self._parts.append((part.time_ns, part.clock_ns, schedule))
             self._forward_ns = min(self._forward_ns, self._events.real_ns + self._pacing.tick_ns)
+        self.backbone_window = Window(self._backbone_credits.compute_total_window())
         self._announced_ns = part.announced_ns
         self._set_listed_runs(set(part.runs))
 
@@ -222,7 +239,11 @@ class RegionalController(Controller[RegionScheduler]):
     def _forward_parts(self) -> None:
         parts, self._parts, self._forward_ns = self._parts, [], NEVER_NS
         for time_ns, clock_ns, schedule in parts:
-            self._send_rows(time_ns, clock_ns, *map(self._select_lent_rows, (schedule.steps, schedule.locals)))
+            self._backbone_credits.begin_turn()
+            steps, local_rows = map(self._select_lent_rows, (schedule.steps, schedule.locals))
+            for worker, part in self._build_parts(time_ns, clock_ns, steps, local_rows):
+                self._backbone_credits.add_part(worker, part, 1)
+                self._send_when_stored(worker, part, self._backbone_credits)
 
     def _select_lent_rows(self, rows: Records) -> Records:
         numbers = np.array([*sorted(self._lent_runs), np.iinfo(np.int64).max])

@@ -1,18 +1,19 @@
 """An executor's processors in real time. Every pair's age and every message's deadline is checked here."""
 
+import math
 from collections.abc import Callable
 from functools import partial
 from typing import Final
 
 import numpy as np
 
-from qlease.devices.backpressure import RowCostMeter
+from qlease.devices.backpressure import RowWindow, count_rows
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel import tables
 from qlease.devices.kernel.executor import NO_STEPS, Executor
 from qlease.devices.kernel.tables import Records
 from qlease.devices.load_queue import LoadQueue
-from qlease.devices.messages import SchedulePart
+from qlease.devices.messages import SchedulePart, Window
 from qlease.devices.pacing import EXECUTOR_HOLD_SHARE, MAX_LEAD_STALL_NS, RELAY_HOLD_SHARE
 from qlease.devices.region import reporting, tracing
 from qlease.devices.region.grouping import group_rows, select_rows, sort_rows
@@ -43,7 +44,7 @@ class StepProcessor:
         self._shortfalls_ns: dict[int, int] = {}
         self._steps, self._locals, self._messages = bytearray(), bytearray(), bytearray()
         self._due_ns = tables.NEVER_NS
-        self.cost_meter = RowCostMeter()
+        self._window = RowWindow()
         self.loads = LoadQueue(host)
 
     def start_run(self, run: Run, plan: RunPlan, on_ready: Callable[[], None]) -> None:
@@ -88,28 +89,41 @@ class StepProcessor:
         if self._due_ns > self._events.real_ns:
             return
         self._due_ns = tables.NEVER_NS
+        # A backlog is processed in pieces, so that bits and credits do not wait for all of it.
+        is_limited = self._worker != self._host.layout.controller
+        share = self._window.row_count / 2 / max(self._count_queued_rows(), 1) if is_limited else 1
         if self._locals:
-            local_rows, self._locals = np.frombuffer(self._locals, tables.LOCAL_ROW), bytearray()
+            local_rows = _take_rows(self._locals, tables.LOCAL_ROW, share)
             local_rows = select_rows(local_rows, self._executor.mark_started(local_rows))
-            self.cost_meter.add_rows(0, len(local_rows))
+            self._window.add_rows(0, len(local_rows))
             self._report_when_due(reporting.report_local_rows, local_rows, local_rows["finished_ns"])
         if self._steps or self._messages or self._executor.has_tasks:
-            steps, messages = np.frombuffer(self._steps, tables.STEP), np.frombuffer(self._messages, tables.MESSAGE)
-            self._steps, self._messages = bytearray(), bytearray()
-            self._process_inputs(steps, messages)
+            messages, self._messages = np.frombuffer(self._messages, tables.MESSAGE), bytearray()
+            self._process_inputs(_take_rows(self._steps, tables.STEP, share), messages)
+        if self._steps or self._locals:
+            self._due_ns = self._events.real_ns
+
+    def finish_turn(self, busy_ns: int) -> Window:
+        """Take the duration of a turn of the worker that has just ended."""
+        self._window.record_turn(busy_ns)
+        return Window(self._window.row_count, self._count_queued_rows(), self._window.turn_ns)
 
     def check_timeouts(self) -> None:
         """Fault the runs of the steps whose messages are lost."""
-        self.advance()
+        if not (self._steps or self._locals):
+            self.advance()
         steps, testbed = self._executor.list_open_steps(), self._host.testbed
         limit_ns = self._events.real_ns - self._get_lifetimes_ns(steps) - testbed.scale_host_duration(FRAME_TIMEOUT_NS)
         self._fault_late_runs(steps, self._mark_expired(steps) | (steps["finished_ns"] < limit_ns))
+
+    def _count_queued_rows(self) -> float:
+        return count_rows(len(self._steps) // tables.STEP.itemsize, len(self._locals) // tables.LOCAL_ROW.itemsize)
 
     def _process_inputs(self, steps: Records, messages: Records) -> None:
         host, executor = self._host, self._executor
         self._fault_late_runs(steps, self._mark_expired(steps))
         steps = select_rows(steps, executor.mark_started(steps))
-        self.cost_meter.add_rows(len(steps), 0)
+        self._window.add_rows(len(steps), 0)
         if not (is_started := executor.mark_started(messages)).all():
             # The frame that a tracker has rebuilt can arrive before this worker's lease.
             early = select_rows(messages, ~is_started)
@@ -205,3 +219,11 @@ class StepProcessor:
         """Return `share` of the slack that the network leaves `messages`. A long declared delay does not count."""
         slack_ns = int(messages["time_ns"].min()) - self._events.real_ns - 2 * self._host.relay.latency.round_trip_ns
         return round(share * min(max(slack_ns, 0), LOADED_LOOKAHEAD_NS))
+
+
+def _take_rows(queue: bytearray, row_type: np.dtype[np.void], share: float) -> Records:
+    """Remove and return the first `share` of the rows in `queue`, or all of them if `share` is above 1."""
+    size = math.ceil(min(share, 1) * (len(queue) // row_type.itemsize)) * row_type.itemsize
+    rows = np.frombuffer(queue[:size], row_type)
+    del queue[:size]
+    return rows

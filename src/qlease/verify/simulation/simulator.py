@@ -107,6 +107,7 @@ class Process:
         self._clock_origin_ns = self.random.randrange(SECOND, 1_000_000 * SECOND)
         self._clock_rate = PARTS_PER_MILLION + host.drift_ppm
         self._inbox: list[tuple[str | None, Any]] = []
+        self._unsent: list[tuple[str, bytes]] = []
         self._turn_time_ns = NEVER
         self._scheduled_times: set[int] = set()
         self._reads_until_pause = 0
@@ -129,7 +130,13 @@ class Process:
     def send(self, destination: str, payload: bytes) -> None:
         if self.host.core is not None:
             self._charge_write(destination)
-        self._simulator.transmit(self, destination, payload)
+        if self._unsent or self.local_time_ns > self._simulator.time_ns:
+            # The process is busy or paused within its turn. The payload leaves afterwards, unless it crashes first.
+            if not self._unsent:
+                self._simulator.schedule(self.local_time_ns, self._send_unsent)
+            self._unsent.append((destination, payload))
+        else:
+            self._simulator.transmit(self, destination, payload)
 
     def set_coalescing(self, duration_ns: int) -> None:
         """On a host with a `core`, let no message interrupt a sleep of up to `duration_ns`, as in `SocketRunner`."""
@@ -171,6 +178,8 @@ class Process:
             return
         self._turn_time_ns = NEVER
         core, costs = self.host.core, self.host.costs
+        if self._unsent and self.local_time_ns <= time_ns:
+            self._send_unsent()
         if core is not None:
             self.local_time_ns = max(self.local_time_ns, core.free_ns)
         if self.local_time_ns > time_ns:
@@ -197,6 +206,14 @@ class Process:
             self._blocked_until_ns = wake_time_ns if wake_time_ns - self.local_time_ns <= self._coalescing_ns else 0
             self._written_peers.clear()
         self.request_turn(wake_time_ns if wake_time_ns > self.local_time_ns else self.local_time_ns + MIN_SLEEP_NS)
+
+    def _send_unsent(self) -> None:
+        if self._unsent and self.local_time_ns > self._simulator.time_ns:
+            self._simulator.schedule(self.local_time_ns, self._send_unsent)
+        elif self.is_alive:
+            unsent, self._unsent = self._unsent, []
+            for destination, payload in unsent:
+                self._simulator.transmit(self, destination, payload)
 
     def _charge_write(self, destination: str) -> None:
         costs = self.host.costs
@@ -338,10 +355,6 @@ class Simulator:
 
     def transmit(self, process: Process, destination: str, payload: bytes) -> None:
         """Send `payload` over the network, applying its faults."""
-        if process.local_time_ns > self.time_ns:
-            # The sender is paused within its turn. It reaches this point later, unless it crashes first.
-            self.schedule(process.local_time_ns, self._transmit_if_alive, process, destination, payload)
-            return
         source = process.name
         process.host.sent_counts[destination] += 1
         process.host.sent_bytes += len(payload)
@@ -364,10 +377,6 @@ class Simulator:
             self._disturbed_ns[source, destination] = self.time_ns + min(delays_ns, default=0)
         for delay_ns in delays_ns:
             self.schedule(arrival_ns + delay_ns, self._deliver, source, destination, payload)
-
-    def _transmit_if_alive(self, process: Process, destination: str, payload: bytes) -> None:
-        if process.is_alive:
-            self.transmit(process, destination, payload)
 
     def _deliver(self, source: str, destination: str, payload: bytes) -> None:
         host = self.hosts.get(destination)

@@ -1,0 +1,30 @@
+"""Credits slow a controller only for an executor that is really behind. All times are virtual."""
+
+import pytest
+
+from qlease.model.time_units import MILLISECOND
+from tests.devices.overload import OverloadedCluster
+
+
+def start_cluster(monkeypatch, topology):
+    overloaded = OverloadedCluster(monkeypatch, "executor", topology, attempt_period_us=1000)
+    overloaded.submit_programs()
+    overloaded.measure(2)
+    return overloaded
+
+
+@pytest.mark.parametrize("topology", ["single", "both"])
+def test_short_stalls_within_turns_pause_no_link(monkeypatch, topology):
+    overloaded = start_cluster(monkeypatch, topology)
+    for duration_ms in (13, 20, 30):
+        for read_count in range(1, 11):
+            overloaded.cluster.simulator.pause_node(overloaded.name, duration_ms * MILLISECOND, read_count)
+            sample = overloaded.measure(0.1 + duration_ms / 500)
+            assert (sample.paused_share, sample.rollback_count) == (0, 0)
+
+
+def test_dead_executor_stops_limiting_its_controller(monkeypatch):
+    overloaded = start_cluster(monkeypatch, "single")
+    overloaded.cluster.simulator.crash_node("worker-2")
+    overloaded.measure(0.35)
+    assert overloaded.measure(0.1).unit_rate > 0
