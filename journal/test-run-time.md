@@ -17,3 +17,7 @@
 - **Higher thresholds of the garbage collector.** The young generations take 1%.
 - **Four cores of its own for each cluster worker.** A cluster's default sizes and real-time priorities follow its cores, so the tests would no longer cover those of a large machine.
 - **`--dist worksteal` for the cluster tests.** It steals from the longest queue by count, which would repeat the recording that 63 quick tests of `tests/promises` share.
+
+## Room for the cluster tests
+
+Sixteen of the longest, among them the experiments and the chaos run, used 585 s of CPU time in 564 s on two cores. Another 35 passed with two workers on two cores, a quarter of the cores that each gets.
