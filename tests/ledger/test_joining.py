@@ -175,6 +175,18 @@ def test_invalid_attempt_commits_nothing_and_rolls_back_at_its_timeout(shard, de
     assert shard.state.programs["a"].record.rollback_count == 1
 
 
+@pytest.mark.parametrize(("age_ms", "state"), [(1039, "consumed"), (1040, "timeout")])
+@pytest.mark.parametrize("is_listed", [True, False])
+def test_only_an_entry_before_the_limit_of_a_pair_consumes_it(shard, is_listed, age_ms, state):
+    *items, last_item = list_attempt_items(shard.start_program("a"), 0)
+    if is_listed:
+        shard.send_items(*items)
+    shard.time_ns = (age_ms - 25) * MILLISECOND + 20_000
+    shard.send_items(*items * (not is_listed), last_item)
+    assert shard.list_pair_states("a") == [state] * 2
+    assert len(shard.list_results("a")) == (state == "consumed")
+
+
 @pytest.mark.parametrize("is_same_entry", [True, False])
 def test_second_attempt_of_an_operation_consumes_nothing(shard, is_same_entry):
     run = shard.start_program("a")

@@ -279,7 +279,7 @@ class LedgerService(ReplicatedService):
     def _handle_herald_response(self, sender: str, payload: bytes) -> None:
         """A follower passes on the copies that their holder has sent it. It may also be a relay of another shard."""
         response, leader = decode_response(payload), self.replica.leader
-        if response.copies[0].shard != self.state.shard:
+        if response.shard != self.state.shard:
             self._heralds.add_copies(response.copies, 0)
         elif self._leases is not None:
             self._leases.recovery.handle_response(response)
@@ -344,10 +344,8 @@ class LedgerService(ReplicatedService):
                 reply.send(self._get_refusal(program_id))
             case api.GetMinCredentialVersions():
                 reply.send(self.state.record.min_credential_versions)
-            case api.ReadPairs(program_id, user, start):
-                assert self._leases is not None
-                self._leases.batcher.propose_confirmations()
-                self._read_in_turn(reply, user, lambda: queries.read_pairs(program_id, user, start))
+            case api.ReadPairs():
+                self._read_pairs(request, reply, self.replica.read_log_time() // 1000)
             case api.ListPrograms(user):
                 list_programs = partial(self._list_programs, archive, request, reply)
                 self._after_barrier(reply, lambda: self._reads.add_read(user, reply, list_programs))
@@ -410,6 +408,19 @@ class LedgerService(ReplicatedService):
                 if len(command := encode_command(request)) > MAX_COMMAND_BYTES:
                     raise LimitExceededError(f"a command of {len(command):,} bytes exceeds {MAX_COMMAND_BYTES:,}")
                 self.commit(command, reply)
+
+    def _read_pairs(self, request: api.ReadPairs, reply: Reply, arrival_us: int) -> None:
+        """The first barrier expires the pairs that were overdue at `arrival_us`, and the next dates their states."""
+
+        def answer_or_repeat() -> None:
+            if self.queries.has_overdue_pair(request.program_id, arrival_us):
+                self._read_pairs(request, reply, arrival_us)
+            else:
+                self.answer(reply, lambda: self.queries.read_pairs(request.program_id, request.user, request.start))
+
+        assert self._leases is not None
+        self._leases.batcher.propose_confirmations()
+        self._after_barrier(reply, lambda: self._reads.add_read(request.user, reply, answer_or_repeat))
 
     def _list_programs(self, archive: ArchiveLeader, request: api.ListPrograms, reply: Reply) -> None:
         user, before, limit = request.user, request.before, min(request.limit, api.MAX_LISTED_PROGRAMS)

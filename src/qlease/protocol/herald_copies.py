@@ -17,8 +17,8 @@ from qlease.model.ranges import add_range, has_range, list_missing_ranges
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.compression import compress_bytes, decompress_frame
 from qlease.protocol.node import Environment, Kind, encode_payload
-from qlease.protocol.report_codec import ROW
-from qlease.protocol.reports import SeenHistory
+from qlease.protocol.report_codec import ROW, read_herald
+from qlease.protocol.reports import LeaderTerm, SeenHistory
 
 FIRST_HERALD_NUMBER: Final = 1
 PUSH_INTERVAL_NS: Final = 100 * MILLISECOND
@@ -43,6 +43,10 @@ class HeraldCopy(msgspec.Struct, array_like=True, gc=False):
     @property
     def next_number(self) -> int:
         return self.first_number + len(self.rows) // ROW.size
+
+    @property
+    def first_birth_us(self) -> int:
+        return read_herald(ROW.unpack_from(self.rows)).birth_us
 
 
 class HeraldBatch(msgspec.Struct, array_like=True):
@@ -70,6 +74,7 @@ class HeraldQuery(msgspec.Struct, array_like=True):
 
     By incarnation, `known_numbers` has those to omit, and `settled_numbers` those that no later leader needs either.
     The holder pushes none of those incarnations' copies for `push_delay_ns`.
+    From protocol version 10 on, it answers for `confirmed_incarnation` with a `HeraldConfirmation` of `term`.
     """
 
     shard: int
@@ -77,6 +82,17 @@ class HeraldQuery(msgspec.Struct, array_like=True):
     known_numbers: dict[int, list[int]]
     settled_numbers: dict[int, list[int]]
     push_delay_ns: int = PUSH_INTERVAL_NS
+    confirmed_incarnation: int = 0
+    term: LeaderTerm | None = None
+
+
+class HeraldConfirmation(msgspec.Struct, array_like=True):
+    """Each herald of `incarnation` from before `before_us` on the holder is in the response, or known to the query."""
+
+    shard: int
+    term: LeaderTerm | None
+    incarnation: int
+    before_us: int
 
 
 class HeraldResponse(msgspec.Struct, array_like=True):
@@ -85,6 +101,11 @@ class HeraldResponse(msgspec.Struct, array_like=True):
     holder: str
     is_pushed: bool
     copies: list[HeraldCopy]
+    confirmation: HeraldConfirmation | None = None
+
+    @property
+    def shard(self) -> int:
+        return (self.confirmation or self.copies[0]).shard
 
 
 _batch_decoder = msgspec.msgpack.Decoder(HeraldBatch)
@@ -193,19 +214,23 @@ class HeraldStore:
                 del self._copies[shard, incarnation]
 
     def answer_query(self, query: HeraldQuery) -> list[HeraldResponse]:
-        """Return one response for each incarnation of which `query` lacks a stored copy."""
+        """Return one response for each incarnation of which `query` lacks a stored copy or a confirmation."""
         responses = []
         for incarnation, known_numbers in query.known_numbers.items():
             self.remove_copies(query.shard, incarnation, query.settled_numbers.get(incarnation, []))
+            missing = []
             if (stored := self._copies.get((query.shard, incarnation))) is not None:
                 stored.push_ns = self._environment.read_clock() + query.push_delay_ns
-                copies = (
-                    copy
-                    for _, (copy, _) in sorted(stored.items.items())
-                    if copy.last_birth_us + copy.offset_us <= query.before_us and _is_missing(copy, known_numbers)
-                )
-                if taken := _take_copies(copies, MAX_RESPONSE_BYTES):
-                    responses.append(HeraldResponse(self._environment.name, False, taken))
+                missing = [copy for _, (copy, _) in sorted(stored.items.items()) if _is_missing(copy, known_numbers)]
+            past = (copy for copy in missing if copy.last_birth_us + copy.offset_us <= query.before_us)
+            response = HeraldResponse(self._environment.name, False, _take_copies(past, MAX_RESPONSE_BYTES))
+            if incarnation == query.confirmed_incarnation:
+                taken_numbers = {copy.first_number for copy in response.copies}
+                omitted = (copy for copy in missing if copy.first_number not in taken_numbers)
+                before_us = min([query.before_us, *(copy.first_birth_us + copy.offset_us for copy in omitted)])
+                response.confirmation = HeraldConfirmation(query.shard, query.term, incarnation, before_us)
+            if response.copies or response.confirmation:
+                responses.append(response)
         return responses
 
     def advance(self) -> int | None:

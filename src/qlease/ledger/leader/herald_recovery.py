@@ -1,12 +1,16 @@
-"""Fetches from the relays the heralds that a controller is late to report, so that they are listed in time for P5."""
+"""Fetches from the relays the heralds that a controller is late to report, so that they are listed in time for P5.
+
+Once a majority of the relays has answered, the shard has every herald up to the query, and the controller's lag ends
+only the runs with an overdue pair.
+"""
 
 from collections import Counter, defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Final
 
 import numpy as np
 
-from qlease.ledger.state.commands import ListHeralds, encode_command
+from qlease.ledger.state.commands import ConfirmHeralds, ListHeralds, encode_command
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.tables import REPORT_ROW
 from qlease.model.ranges import add_range, list_missing_ranges
@@ -14,6 +18,7 @@ from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.herald_copies import (
     MAX_RESPONSE_BYTES,
     PUSH_INTERVAL_NS,
+    HeraldConfirmation,
     HeraldCopy,
     HeraldQuery,
     HeraldResponse,
@@ -23,8 +28,10 @@ from qlease.protocol.herald_copies import (
 )
 from qlease.protocol.layout import Layout
 from qlease.protocol.node import Environment, Kind, encode_payload
+from qlease.protocol.quorum import count_majority
 from qlease.protocol.relay_choice import list_candidates
 from qlease.protocol.reports import LeaderTerm
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.raft.replica import Replica
 
 QUERY_INTERVAL_NS: Final = 50 * MILLISECOND
@@ -45,10 +52,16 @@ _SCHEDULE_LIFETIME_NS: Final = SECOND
 
 @dataclass(slots=True)
 class _QuerySchedule:
-    """The log time of a late controller's next query, and the number of its earlier ones."""
+    """The log time of a late controller's next query, and the number of its earlier ones.
+
+    `confirmed_us` has each holder's latest `HeraldConfirmation.before_us`, and `proposed_us` that of a majority.
+    """
 
     due_us: int
+    incarnation: int
     query_count: int = 0
+    confirmed_us: Counter[str] = field(default_factory=Counter)
+    proposed_us: int = 0
 
 
 class HeraldRecovery:
@@ -83,9 +96,11 @@ class HeraldRecovery:
             return
         self._check_due_us, self._sweep_us = now_us + QUERY_INTERVAL_NS // 1000, sweep_ns // 1000
         for worker in sorted(self._find_late_controllers(now_us, now_us - (sweep_ns - QUERY_LEAD_NS) // 1000)):
-            schedule = self._schedules.get(worker)
+            schedule, incarnation = self._schedules.get(worker), self._state.get_incarnation(worker)
             if schedule is None or now_us - schedule.due_us > _SCHEDULE_LIFETIME_NS // 1000:
-                schedule = self._schedules[worker] = _QuerySchedule(now_us)
+                schedule = self._schedules[worker] = _QuerySchedule(now_us, incarnation)
+            if schedule.incarnation != incarnation:
+                schedule.incarnation, schedule.confirmed_us = incarnation, Counter()
             if now_us >= schedule.due_us:
                 schedule.query_count += 1
                 is_repeated_soon = schedule.query_count < _FIRST_QUERY_COUNT
@@ -113,13 +128,15 @@ class HeraldRecovery:
         known_numbers = {incarnation: self._merge_numbers(worker, incarnation) for incarnation in record.sequences}
         push_delay_ns = PUSH_INTERVAL_NS + self._compute_repeat_interval_ns() * (query_count >= _FIRST_QUERY_COUNT)
         query = HeraldQuery(state.shard, now_us, known_numbers, record.listed_heralds, push_delay_ns)
+        if state.layout.protocol_version >= RELEASE_0_8_VERSION:
+            query.confirmed_incarnation, query.term = record.incarnation, self._term
         payload, is_first = encode_payload(Kind.HERALD_QUERY, query), query_count <= _FIRST_QUERY_COUNT
         followers = [item for item in state.layout.list_ledger_replicas(state.shard) if item != name]
         holders = sorted(set[str]().union(*(_list_holders(layout, worker) for layout in self.layouts)))
         for index, holder in enumerate(holders):
             if holder == name:
                 for response in self._store.answer_query(query):
-                    self._propose_copies(response.copies)
+                    self._accept_response(response)
                 continue
             follower = followers[-(self._detour_counts[holder] + 1) % len(followers)] if followers else holder
             has_detour = is_first or (query_count + index) % 2 == 1
@@ -131,7 +148,7 @@ class HeraldRecovery:
 
     def handle_response(self, response: HeraldResponse) -> None:
         """Answer a push with a query, which fetches the holder's other overdue copies and ends the listed ones."""
-        self._propose_copies(response.copies)
+        self._accept_response(response)
         if response.is_pushed:
             first, record = response.copies[0], self._state.record
             worker, incarnation = record.workers.get(first.worker), first.incarnation
@@ -147,6 +164,25 @@ class HeraldRecovery:
         ):
             # The holder may have more.
             schedule.due_us = min(schedule.due_us, self._check_due_us)
+
+    def _accept_response(self, response: HeraldResponse) -> None:
+        if response.copies:
+            self._propose_copies(response.copies)
+        if response.confirmation is not None:
+            self._record_confirmation(response.holder, response.confirmation)
+
+    def _record_confirmation(self, holder: str, confirmation: HeraldConfirmation) -> None:
+        """The command follows those with the confirmed heralds in the log."""
+        for worker, schedule in self._schedules.items():
+            # The query of an earlier leader may have omitted heralds that it failed to commit.
+            if schedule.incarnation == confirmation.incarnation and confirmation.term == self._term:
+                schedule.confirmed_us[holder] = max(schedule.confirmed_us[holder], confirmation.before_us)
+                groups = filter(None, (_list_holders(layout, worker) for layout in self.layouts))
+                times_us = (sorted(schedule.confirmed_us[name] for name in group) for group in groups)
+                before_us = min((items[-count_majority(len(items))] for items in times_us), default=0)
+                if before_us > schedule.proposed_us:
+                    schedule.proposed_us = before_us
+                    self._replica.propose(encode_command(ConfirmHeralds(worker, schedule.incarnation, before_us)))
 
     def _propose_copies(self, copies: list[HeraldCopy]) -> None:
         """Propose the unknown heralds of one incarnation's copies. They overtake a backlog of reports."""

@@ -206,6 +206,11 @@ class LedgerQueries:
         page.is_last = page.next_start >= starts[-1] and not (isinstance(program, Program) and program.is_executing)
         return page
 
+    def has_overdue_pair(self, program_id: str, time_us: int) -> bool:
+        """Return whether `read_pairs` could show a pair as live that had reached its limit at log time `time_us`."""
+        program = self._state.programs.get(program_id)
+        return program is not None and program.has_live_pair(time_us - self._state.final_margin_us)
+
     def read_pairs(self, program_id: str, user: str | None, start: int) -> PairPage:
         program = self.find_program(program_id, user)
         starts = program.record.history.pair_starts if isinstance(program, Program) else program.pair_starts

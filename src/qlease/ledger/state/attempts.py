@@ -220,8 +220,17 @@ class AttemptTable:
 
         Return their pairs by run, and the runs in which one of them has touched a data qubit.
         """
+        limit_us = now_us - margin_us + self.timeout_us - self._lifetime_us
+        return self._remove_attempts(self._rows["deadline_us"] <= limit_us)
+
+    def remove_expired_attempts(self, expiry_us: int) -> dict[int, RemovedPairs]:
+        """Remove the attempts with a pair whose lifetime ended at `expiry_us` or earlier. Return their pairs by run."""
         rows = self._rows
-        is_overdue = rows["deadline_us"] <= now_us - margin_us + self.timeout_us - self._lifetime_us
+        is_expired = rows["time_us"] <= expiry_us - self._get_lifetimes_us(rows["run"])
+        return self._remove_attempts(is_expired & (rows["kind"] == RowKind.HERALD))[0]
+
+    def _remove_attempts(self, is_overdue: Mask) -> tuple[dict[int, RemovedPairs], set[int]]:
+        rows = self._rows
         if not is_overdue.any():
             return {}, set()
         is_start = np.ones(len(rows), np.bool_)

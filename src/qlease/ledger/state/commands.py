@@ -113,6 +113,14 @@ class ListHeralds(msgspec.Struct, tag=True):
     rows: bytes
 
 
+class ConfirmHeralds(msgspec.Struct, tag=True):
+    """A majority of this controller's relays has no unlisted herald from before `before_us`. From version 10 on."""
+
+    worker: int
+    incarnation: int
+    before_us: int
+
+
 class PostponeStall(msgspec.Struct, tag=True):
     """Restart the stall timeout of these runs, which wait for slow physics."""
 
@@ -142,6 +150,7 @@ Command = (
     | StartTerm
     | ConfirmCommit
     | ListHeralds
+    | ConfirmHeralds
     | PostponeStall
     | AdoptLayout
     | AddTestbed

@@ -138,6 +138,10 @@ class History:
                         is_revoked = rows[:, 1] == run.epoch
                         rows[is_revoked, 6] = rows[is_revoked, 5].clip(run.finalized_us, commit_us)
 
+    def has_unconfirmed_pair(self, birth_us: int) -> bool:
+        """Return whether a pair from `birth_us` or earlier waits for `confirm_pairs`."""
+        return bool((read_columns(self._tail.pairs[self.count_confirmed_bytes() :], PAIR_ROW)[5] <= birth_us).any())
+
     def store_full_pages(self, is_final: bool = False) -> bool:
         """Return whether a page was due. The last results of an ended run always are.
 

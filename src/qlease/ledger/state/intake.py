@@ -6,7 +6,7 @@ from functools import partial
 import msgspec
 import numpy as np
 
-from qlease.ledger.state.commands import ListHeralds
+from qlease.ledger.state.commands import ConfirmHeralds, ListHeralds
 from qlease.ledger.state.joining import CommitOrder, ReportJoiner
 from qlease.ledger.state.pooling import PoolLedger, fill_pools
 from qlease.ledger.state.records import ShardRecord, WorkerRecord
@@ -57,6 +57,11 @@ class ReportIntake:
         report = pack_report(Report(command.worker, command.incarnation))
         report.rows = self._joiner.list_revoked_heralds(heralds, self._record.time_us).tobytes()
         self._queue_report(report)
+
+    def confirm_heralds(self, command: ConfirmHeralds) -> None:
+        record = self._record
+        if record.workers[command.worker].incarnation == command.incarnation:
+            record.confirmed_herald_us = (record.confirmed_herald_us or {}) | {command.worker: command.before_us}
 
     def remove_listed_heralds(self, report: PackedReport | ListHeralds) -> bytes:
         """Return the rows of `report` without the heralds that have arrived in another way."""

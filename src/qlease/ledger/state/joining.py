@@ -87,21 +87,22 @@ class ReportJoiner:
             self._record.local_groups.append(report.local_groups)
             self._record.local_operations.append(report.local_operations)
 
-    def join_reports(
-        self, now_us: int, reorder: CommitOrder | None, is_format2: bool, is_backdating: bool
-    ) -> list[Program]:
-        """Append the results that the reports complete, and consume their pairs in the same step.
-
-        Return the programs that have new results. `is_format2` is set while a log of format 2 or 1 is replayed,
-        and `is_backdating` up to format 4.
-        """
-        self._record.joined_us, frontier, table = now_us, self._frontier, self.attempts
+    def merge_reports(self, now_us: int, is_backdating: bool) -> None:
+        """Add the queued rows to `attempts`, and list their unusable pairs. `is_backdating` is set up to format 4."""
+        frontier, table = self._frontier, self.attempts
         take_revoked = (
             self._backdate_revoked_heralds if is_backdating else partial(self.list_revoked_heralds, now_us=now_us)
         )
         has_brief_aborts = self._layouts.get_device_view().layout.protocol_version >= RELEASE_0_8_VERSION
         if len((discards := table.merge_rows(frontier.live_runs, now_us, take_revoked, has_brief_aborts)).heralds):
             (self._list_format4_discards if is_backdating else self._list_discards)(discards, now_us)
+
+    def join_reports(self, now_us: int, reorder: CommitOrder | None, is_format2: bool) -> list[Program]:
+        """Append the results that the reports complete, and consume their pairs. It must follow `merge_reports`.
+
+        Return the programs that have new results. `is_format2` is set while a log of format 2 or 1 is replayed.
+        """
+        self._record.joined_us, frontier, table = now_us, self._frontier, self.attempts
         complete = table.list_complete_attempts()
         if not (len(complete.firsts) or self._record.local_groups):
             return []

@@ -87,6 +87,10 @@ class LedgerState:
     def stall_timeout_us(self) -> int:
         return self._runs.stall_timeout_us
 
+    @property
+    def final_margin_us(self) -> int:
+        return self._runs.final_margin_us
+
     def get_incarnation(self, worker: int) -> int:
         self._leave_mirror()
         return self._runs.get_incarnation(worker)
@@ -233,6 +237,8 @@ class LedgerState:
                 return self._change_devices(command)
             case commands.ListHeralds():
                 self._intake.list_heralds(command)
+            case commands.ConfirmHeralds():
+                self._intake.confirm_heralds(command)
             case commands.PostponeStall():
                 self._runs.postpone_stalls(command.runs)
             case ledger_api.RevokeCredentials():

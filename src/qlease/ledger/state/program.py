@@ -28,7 +28,10 @@ LEASE_STEP_DIVISOR = 4
 
 
 class Program:
-    """A `LiveProgramRecord` with the views that are derived from it. `workers` hosts the devices of its placement."""
+    """A `LiveProgramRecord` with the views that are derived from it. `workers` hosts the devices of its placement.
+
+    `controller` is the one among them that reports its heralds.
+    """
 
     def __init__(
         self,
@@ -48,10 +51,12 @@ class Program:
         self._layout = layout
         self._testbed = testbed
         self._attempts = attempts
+        self.controller = layout.controller
         self.progress = Progress(record.progress, compiled)
         self.pool = PoolLedger(record.pool, attempts, testbed, layout) if layout.settings.is_pooling else None
         self.history = History(record, compiled, testbed, program_store)
-        self.workers = self._list_workers()
+        self.workers: list[int] = []
+        self._assign_workers()
 
     @property
     def is_executing(self) -> bool:
@@ -89,7 +94,7 @@ class Program:
         self.history.store_results()
         record = self.record
         record.placement = placement
-        self.workers = self._list_workers()
+        self._assign_workers()
         if placement is not None:
             record.processors, record.state = placement.processors, "running"
             record.started_us = record.started_us or now_us
@@ -108,11 +113,11 @@ class Program:
         self._layout = layout
         self._testbed = self.history.testbed = testbed
         self.pool = self.pool and PoolLedger(self.record.pool, self._attempts, self._testbed, layout)
-        self.workers = self._list_workers()
+        self._assign_workers()
 
     def adopt_controller(self) -> None:
         self._has_controller = True
-        self.workers = self._list_workers()
+        self._assign_workers()
 
     def start_run(self, run: int, now_us: int, window: int) -> None:
         self.history.store_results()
@@ -174,6 +179,15 @@ class Program:
         run, unreserved = self.record.run, self.record.pool.pairs.values()
         return [] if run is None else self._attempts.list_live_pairs(run) + [pair.herald for pair in unreserved]
 
+    def has_live_pair(self, expiry_us: int) -> bool:
+        """Return whether a read could show a pair as live whose lifetime ended at `expiry_us` or earlier."""
+        birth_us = expiry_us - self.history.testbed.lifetime_ns // 1000
+        return (
+            ((run := self._find_unconfirmed_run()) is not None and run.started_us <= birth_us)
+            or self.history.has_unconfirmed_pair(birth_us)
+            or any(pair.birth_us <= birth_us for pair in self.list_live_pairs())
+        )
+
     def add_revoked_herald(self, herald: HeraldReport, now_us: int, witness: int | None = None) -> None:
         """Up to format 4, list a pair of a revoked run once, whether its generator or `witness` reports it first.
 
@@ -197,12 +211,14 @@ class Program:
 
     @property
     def has_unconfirmed_states(self) -> bool:
-        if self.record.history.unconfirmed_count:
-            return True
+        return bool(self.record.history.unconfirmed_count) or self._find_unconfirmed_run() is not None
+
+    def _find_unconfirmed_run(self) -> RunRecord | None:
+        """Return the last revoked run, unless the commit of its revocation is confirmed."""
         for run in reversed(self.record.runs.values()):
             if run.revoked_us is not None:
-                return not run.finalized_us
-        return False
+                return None if run.finalized_us else run
+        return None
 
     def confirm_commit(self, entry_us: int, commit_us: int, is_backdating: bool) -> None:
         for run in reversed(self.record.runs.values()):
@@ -293,15 +309,19 @@ class Program:
         live_count = 0 if record.run is None else self._attempts.count_live_pairs(record.run)
         return sum(record.outcome_counts) + live_count + len(record.pool.pairs)
 
-    def _list_workers(self) -> list[int]:
+    def _assign_workers(self) -> None:
         placement, layout = self.record.placement, self._layout
         if placement is None:
-            return []
+            self.workers = []
+            return
         processors = placement.collect_processors()
+        self.controller = layout.get_run_controller(processors)
         if self._has_controller:
-            return sorted(layout.list_run_workers(processors))
+            self.workers = sorted(layout.list_run_workers(processors))
+            return
         workers, hops = {layout.processor_workers[processor] for processor in processors}, collect_hops(placement)
-        return sorted(workers.union(layout.link_workers[self._testbed.list_route_links(hop)[0]] for hop in hops))
+        workers.update(layout.link_workers[self._testbed.list_route_links(hop)[0]] for hop in hops)
+        self.workers = sorted(workers)
 
 
 def add_events(counters: dict[str, int], programs: Collection[Program]) -> dict[str, int]:

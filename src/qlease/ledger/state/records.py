@@ -163,6 +163,8 @@ class LiveProgramRecord(msgspec.Struct):
     resumed_testbed_version: int | None = None
     # Whether its `finished/` row exists. It needs `RELEASE_0_8_VERSION`.
     has_finished_row: bool | msgspec.UnsetType = msgspec.UNSET
+    # The runs that a fault or a timeout has ended since the last result. It needs `RELEASE_0_8_VERSION`.
+    failed_run_count: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class WorkerRecord(msgspec.Struct, array_like=True):
@@ -232,3 +234,5 @@ class ShardRecord(msgspec.Struct):
     # It changes with the archive's rows, and is 0 while there are none.
     archive_revision: int = 0
     lost_programs: list[LostProgram] = []
+    # By controller, the `before_us` of its last `ConfirmHeralds`. It needs `RELEASE_0_8_VERSION`.
+    confirmed_herald_us: dict[int, int] | msgspec.UnsetType = msgspec.UNSET

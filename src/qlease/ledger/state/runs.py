@@ -5,6 +5,10 @@ is placed and all of those workers are present. It ends when its last operation 
 the next run from the committed results. A rollback follows a reported fault, a worker's new incarnation, a new
 placement, or a timeout that the periodic sweep finds. The sweep also extends the leases of the other runs.
 
+From protocol version 10 on, lag ends only the runs that P5 needs to end: those with an overdue pair, and those whose
+controller may have an overdue herald that the shard lacks. Whatever the sweeps' timeouts, each join first expires the
+pairs that have reached their limit, so no later entry consumes one. See journal/final-by-construction.md.
+
 Every run costs the leader time, so a congested one limits their number. A program that finds no capacity is *deferred*,
 and a later sweep starts it.
 """
@@ -13,6 +17,8 @@ import functools
 import math
 from collections import Counter
 from typing import Literal
+
+import msgspec
 
 from qlease.ledger.finality import REPORT_TIMEOUT_NS
 from qlease.ledger.state.joining import CommitOrder, ReportJoiner
@@ -39,6 +45,9 @@ MAX_STARTS_PER_SWEEP = 8
 MAX_PAGED_PROGRAMS_PER_SWEEP = 8
 # A worker that has not stopped the last run may be lost. A restart waits for it this fraction of the report timeout.
 RESTART_DELAY_DIVISOR = 3
+# After its second failed run without a result, a program waits this long for the next. The wait then doubles.
+MIN_BACKOFF_NS = 100 * MILLISECOND
+MAX_BACKOFF_DOUBLING_COUNT = 4
 # A program of at most this many operations is never deferred by a limit on runs or pages.
 MAX_EXEMPT_OPERATION_COUNT = 256
 # Releases up to 0.5.0 logged larger values, whose sum with a lifetime and a timestamp overflows int64.
@@ -79,6 +88,12 @@ class RunController:
     @property
     def next_run(self) -> int:
         return self._record.run_count * self._layout.shard_count + self._shard
+
+    @property
+    def final_margin_us(self) -> int:
+        """How long after its expiry a pair may be live. Only a declared round trip can make that exceed P5's second."""
+        testbed = self._layouts.get_device_view().testbed
+        return max(testbed.scale_host_duration(SECOND) // 1000, self._report_timeout_us - testbed.lifetime_ns // 1000)
 
     @property
     def _is_release_0_8(self) -> bool:
@@ -135,18 +150,22 @@ class RunController:
 
     def join_reports(self, reorder: CommitOrder | None = None) -> None:
         """Commit what the queued reports complete, and then roll back the runs that they fault."""
-        if self._joiner.has_reports:
-            is_format2 = self._record.report_timeout_us is None
-            is_backdating = not self._record.has_herald_numbers
-            for program in self._joiner.join_reports(self._record.time_us, reorder, is_format2, is_backdating):
-                self._record_commits(program, self._record.time_us)
+        joiner, now_us, is_backdating = self._joiner, self._record.time_us, not self._record.has_herald_numbers
+        if joiner.has_reports:
+            joiner.merge_reports(now_us, is_backdating)
+            if self._expire_pairs_at_limit():
+                joiner.merge_reports(now_us, is_backdating)
+            for program in joiner.join_reports(now_us, reorder, is_format2=self._record.report_timeout_us is None):
+                self._record_commits(program, now_us)
+        else:
+            self._expire_pairs_at_limit()
         while self._joiner.defects:
             run, reason = self._joiner.defects.popitem()
             self.finish_program(self._live_runs[run], "failed", reason)
         faulted_runs = self._record.joining.faulted_runs
         for run in faulted_runs:
             if run in self._live_runs:
-                self._roll_back(self._live_runs[run], "fault")
+                self._fail_run(self._live_runs[run], "fault", should_defer=False)
         faulted_runs.clear()
 
     def place_program(self, program: Program, command: PlaceProgram) -> None:
@@ -195,6 +214,18 @@ class RunController:
                 )
                 page_budget -= needs_budget and program.record.run is not None
 
+    def _expire_pairs_at_limit(self) -> bool:
+        """Roll back the runs with a pair that has reached its limit. Return whether there were any."""
+        if not self._is_release_0_8:
+            return False
+        now_us, margin_us = self._record.time_us, self.final_margin_us
+        expired_pairs = self._joiner.attempts.remove_expired_attempts(now_us - margin_us)
+        for run, pairs in sorted(expired_pairs.items()):
+            program = self._live_runs[run]
+            program.expire_pairs(pairs, now_us, program.history.testbed.lifetime_ns // 1000 + margin_us)
+            self._fail_run(program, "overdue_attempt", should_defer=True)
+        return bool(expired_pairs)
+
     def _set_timeouts(self) -> None:
         report_timeout_us = self._record.report_timeout_us or self._scale_to_us(REPORT_TIMEOUT_NS)
         self._report_timeout_us = min(report_timeout_us, _MAX_REPORT_TIMEOUT_US)
@@ -228,12 +259,7 @@ class RunController:
 
     def _start_deferred_runs(self) -> None:
         """Prefer the users with the fewest runs, and then the oldest programs."""
-        oldest_us = self._record.time_us - self._report_timeout_us // RESTART_DELAY_DIVISOR
-        programs = [
-            program
-            for program in filter(self.is_deferred, self._registry.programs.values())
-            if program.last_run is None or not program.last_run.open_workers or program.waiting_since_us < oldest_us
-        ]
+        programs = list(filter(self._may_restart, filter(self.is_deferred, self._registry.programs.values())))
         for _ in programs[:MAX_STARTS_PER_SWEEP]:
             user_run_counts = self._count_user_runs()
             programs = [
@@ -243,6 +269,19 @@ class RunController:
                 return
             run_counts = [user_run_counts[program.record.user] for program in programs]
             self._start_run(programs[run_counts.index(min(run_counts))])
+
+    def _may_restart(self, program: Program) -> bool:
+        if program.last_run is None:
+            return True
+        waited_us = self._record.time_us - program.waiting_since_us
+        is_stopped = not program.last_run.open_workers or waited_us > self._report_timeout_us // RESTART_DELAY_DIVISOR
+        return is_stopped and waited_us >= self._compute_backoff_us(program)
+
+    def _compute_backoff_us(self, program: Program) -> int:
+        if (doubling_count := (program.record.failed_run_count or 0) - 2) < 0:
+            return 0
+        backoff_ns = MIN_BACKOFF_NS << min(doubling_count, MAX_BACKOFF_DOUBLING_COUNT)
+        return self._testbed.scale_host_duration(backoff_ns) // 1000
 
     def _count_user_runs(self) -> Counter[str]:
         return Counter(program.record.user for program in self._live_runs.values())
@@ -275,9 +314,15 @@ class RunController:
         if not should_defer:
             self._start_run(program)
 
+    def _fail_run(self, program: Program, cause: RollbackCause, should_defer: bool) -> None:
+        """Roll back after a fault or a timeout, which the next run may repeat."""
+        if self._is_release_0_8:
+            program.record.failed_run_count = (program.record.failed_run_count or 0) + 1
+        self._roll_back(program, cause, should_defer or self._compute_backoff_us(program) > 0)
+
     def _record_commits(self, program: Program, now_us: int) -> None:
         record = program.record
-        record.progress_us, record.stall_count = now_us, 0
+        record.progress_us, record.stall_count, record.failed_run_count = now_us, 0, msgspec.UNSET
         if record.progress.committed_count == program.progress.total_count:
             self._end_run(program)
             record.operations_finished_us = now_us
@@ -286,7 +331,9 @@ class RunController:
                 self.finish_program(program, "completed")
 
     def _find_late_workers(self, oldest_us: int) -> set[int]:
-        return {index for index, worker in self._record.workers.items() if worker.complete_us < oldest_us}
+        """Return those that may have an unlisted herald from before `oldest_us`."""
+        workers, confirmed_us = self._record.workers, self._record.confirmed_herald_us or {}
+        return {index for index in workers if max(workers[index].complete_us, confirmed_us.get(index, 0)) < oldest_us}
 
     def _sweep_programs(self, now_us: int, early_timeout_us: int | None) -> None:
         if self._record.has_herald_numbers and now_us - self._record.swept_us > MIN_OUTAGE_NS // 1000:
@@ -296,7 +343,10 @@ class RunController:
         device_lifetime_us = self._layouts.get_device_view().testbed.lifetime_ns // 1000
         margin_us = early_timeout_us - device_lifetime_us if early_timeout_us else self._report_timeout_us
         overdue_pairs, used_runs = self._joiner.attempts.remove_overdue_attempts(now_us, margin_us)
-        find_late_workers = functools.cache(self._find_late_workers)
+        find_late_workers, is_release_0_8 = functools.cache(self._find_late_workers), self._is_release_0_8
+        if is_release_0_8:
+            # An attempt that no abort has ended is most likely complete at its executors, whose reports lag.
+            used_runs.update(overdue_pairs)
         # Older logs must replay as they were written.
         user_run_counts, is_format4 = self._count_user_runs(), self._record.run_limit is not None
         page_budget = MAX_PAGED_PROGRAMS_PER_SWEEP if self._layouts.has_controller else math.inf
@@ -308,12 +358,13 @@ class RunController:
                     program.expire_pairs(overdue_pairs.get(run), now_us, lifetime_us + margin_us)
                 oldest_us = now_us - report_timeout_us + max(device_lifetime_us - lifetime_us, 0)
                 is_late = record.runs[run].started_us < oldest_us
-                is_late = is_late and not find_late_workers(oldest_us).isdisjoint(program.workers)
+                reporters = (program.controller,) if is_release_0_8 else program.workers
+                is_late = is_late and not find_late_workers(oldest_us).isdisjoint(reporters)
                 is_stalled = now_us - record.progress_us > self.stall_timeout_us << record.stall_count
                 record.stall_count += is_stalled
                 if run in used_runs or is_stalled or is_late:
                     cause: RollbackCause = "late_report" if is_late else "stall" if is_stalled else "overdue_attempt"
-                    self._roll_back(program, cause, should_defer=is_format4)
+                    self._fail_run(program, cause, should_defer=is_format4)
                 elif not program.is_fully_leased and program.extend_lease(
                     self._compute_window(program, user_run_counts)
                 ):
