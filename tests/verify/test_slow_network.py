@@ -10,7 +10,14 @@ from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.scenario import SLOW_HOST_SETTINGS
 from tests.expected_failures import expect_failure
-from tests.verify.harness import build_line_testbed, delay_paths, submit_mirror_program, use_longest_report_interval
+from tests.verify.harness import (
+    build_line_testbed,
+    create_cluster,
+    delay_paths,
+    submit_mirror_program,
+    use_longest_report_interval,
+    wait_for_results,
+)
 
 MEASURED_NS = 6 * SECOND
 
@@ -103,3 +110,14 @@ def test_program_is_refused_or_completes_just_after_the_latency_has_passed_its_l
     job = submit_mirror_program(cluster, (0, 1), gate_count=2)
     cluster.run_until_done(10 * SECOND)
     assert job.refusal or (job.is_done and job.status.state == "completed")
+
+
+@pytest.mark.parametrize("delay_ms", [400, 1200])
+def test_running_program_waits_for_latency_far_above_the_limit_to_fall(delay_ms):
+    cluster = create_cluster(unavailable_timeout_s=8.0)
+    job = submit_mirror_program(cluster, (0, 1, 2, 3) * 2, gate_count=200)
+    wait_for_results(cluster, job, 5 * SECOND)
+    delay_paths(cluster, cluster.layout.list_workers(), list(cluster.simulator.hosts), delay_ms)
+    assert not cluster.run_until_done(25 * SECOND)
+    cluster.simulator.interceptor = None
+    assert cluster.run_until_done(10 * SECOND) and job.status.state == "completed"

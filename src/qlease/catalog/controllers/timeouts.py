@@ -63,7 +63,7 @@ class TimeoutMonitor:
                 self._check_progress(program, elapsed_s)
 
     def _check_progress(self, program: ScheduledProgram, elapsed_s: float) -> None:
-        """A move, a deferral or a busy run stops the clock without resetting it, so a program that moves often ends.
+        """A wait for the hosts or the network stops the clock: a deferral, a busy run, a rollback, or high latency.
 
         A preemption resets it, because the work that it discards says nothing about the program or its devices.
         """
@@ -73,8 +73,10 @@ class TimeoutMonitor:
             return
         count = progress.acknowledged_operation_count
         is_stalled = stall is not None and stall[:2] == (count, program.preemption_count) and shard.is_reachable
-        duration_s = stall.duration_s + elapsed_s if stall and is_stalled else 0.0
         is_same_run = stall is not None and is_stalled and stall.rollback_count == progress.rollback_count
+        if stall and is_same_run and stall.duration_s > self._timeout_s / 2 and self._is_network_slow(program):
+            return
+        duration_s = stall.duration_s + elapsed_s * is_same_run if stall and is_stalled else 0.0
         run_s = stall.run_duration_s + elapsed_s if stall and is_same_run else 0.0
         self._stalls[program] = _Stall(count, program.preemption_count, duration_s, progress.rollback_count, run_s)
         if duration_s <= self._timeout_s / 2:
@@ -82,17 +84,19 @@ class TimeoutMonitor:
         step_s = self._estimate_step_s(program)
         limit_s = self._timeout_s + STEP_TIMEOUT_FACTOR * step_s
         if duration_s > limit_s:
-            assert program.plan is not None
-            cause = describe_route_latency(self._model, program.plan.placement)
             shard.fail_program(
                 program.id,
                 f"no operation committed for {duration_s:.0f} s, although the slowest step should take {step_s:.3g} s; "
                 f"{count} of {program.demand.operation_count} operations are acknowledged, "
-                f"after {progress.rollback_count} rollbacks{f'; {cause}' if cause else ''}",
+                f"after {progress.rollback_count} rollbacks",
             )
         elif run_s > limit_s / 2:
             # The timeouts by which workers and shards detect a lost message grow with the pair lifetime.
             self._restart_program(program)
+
+    def _is_network_slow(self, program: ScheduledProgram) -> bool:
+        assert program.plan is not None
+        return describe_route_latency(self._model, program.plan.placement) is not None
 
     def _estimate_step_s(self, program: ScheduledProgram) -> float:
         """Return the expected time to the next result, if every program on its busiest resource goes first."""

@@ -155,7 +155,7 @@ class RunController:
             joiner.merge_reports(now_us, is_backdating)
             if self._expire_pairs_at_limit():
                 joiner.merge_reports(now_us, is_backdating)
-            for program in joiner.join_reports(now_us, reorder, is_format2=self._record.report_timeout_us is None):
+            for program in joiner.join_reports(now_us, reorder, self._record.report_timeout_us is None):
                 self._record_commits(program, now_us)
         else:
             self._expire_pairs_at_limit()
