@@ -55,6 +55,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [Final states that clients can read](commit-times.md)
 - [Final states within a second on slow hosts](finality.md)
 - [Final states in time under a slow leader](slow-leaders.md)
+- [Final states by construction](final-by-construction.md)
 - [Heralds of a lost worker](lost-heralds.md)
 - [Copies before heralds](herald-copies.md)
 - [Final states on starved hosts](starved-hosts.md)

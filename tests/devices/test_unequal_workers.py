@@ -122,10 +122,16 @@ def test_program_on_an_unusable_path_is_refused_with_a_time_scale_that_works(pol
 
 
 @pytest.mark.parametrize(("policy", "delay_ms"), [("reserve-ahead", 550), ("reserve-after-herald", 550)])
-def test_program_on_an_unusable_path_fails_with_a_time_scale_that_works(policy, delay_ms, monkeypatch):
+def test_program_on_an_unusable_path_waits_until_it_is_usable(policy, delay_ms, monkeypatch):
     """A path can become slow after the admission."""
     monkeypatch.setattr("qlease.scheduler.admission.decision.check_route_latency", lambda *_: None)
-    check_named_time_scale(run_at_time_scale(policy, delay_ms, 1).status.error, policy, delay_ms)
+    testbed = build_line_testbed(6, coordinator_round_trip_ms=(5, 5))
+    cluster = create_cluster(testbed, 2, policy=policy, unavailable_timeout_s=5)
+    delay_paths(cluster, ["worker-0"], ["worker-1"], delay_ms)
+    job = cluster.submit(build_chains((2, 4), 4, shots=0), at_ns=3 * SECOND)
+    assert not cluster.run_until_done(25 * SECOND)
+    cluster.simulator.interceptor = None
+    assert cluster.run_until_done(10 * SECOND) and job.status.state == "completed"
 
 
 def test_refusal_for_a_slow_path_covers_only_its_routes_and_ends_with_the_latency():

@@ -331,9 +331,7 @@ class RunController:
                 self.finish_program(program, "completed")
 
     def _find_late_workers(self, oldest_us: int) -> set[int]:
-        """Return those that may have an unlisted herald from before `oldest_us`."""
-        workers, confirmed_us = self._record.workers, self._record.confirmed_herald_us or {}
-        return {index for index in workers if max(workers[index].complete_us, confirmed_us.get(index, 0)) < oldest_us}
+        return {index for index, worker in self._record.workers.items() if worker.complete_us < oldest_us}
 
     def _sweep_programs(self, now_us: int, early_timeout_us: int | None) -> None:
         if self._record.has_herald_numbers and now_us - self._record.swept_us > MIN_OUTAGE_NS // 1000:
@@ -344,9 +342,7 @@ class RunController:
         margin_us = early_timeout_us - device_lifetime_us if early_timeout_us else self._report_timeout_us
         overdue_pairs, used_runs = self._joiner.attempts.remove_overdue_attempts(now_us, margin_us)
         find_late_workers, is_release_0_8 = functools.cache(self._find_late_workers), self._is_release_0_8
-        if is_release_0_8:
-            # An attempt that no abort has ended is most likely complete at its executors, whose reports lag.
-            used_runs.update(overdue_pairs)
+        confirmed_us = self._record.confirmed_herald_us or {}
         # Older logs must replay as they were written.
         user_run_counts, is_format4 = self._count_user_runs(), self._record.run_limit is not None
         page_budget = MAX_PAGED_PROGRAMS_PER_SWEEP if self._layouts.has_controller else math.inf
@@ -358,8 +354,12 @@ class RunController:
                     program.expire_pairs(overdue_pairs.get(run), now_us, lifetime_us + margin_us)
                 oldest_us = now_us - report_timeout_us + max(device_lifetime_us - lifetime_us, 0)
                 is_late = record.runs[run].started_us < oldest_us
-                reporters = (program.controller,) if is_release_0_8 else program.workers
-                is_late = is_late and not find_late_workers(oldest_us).isdisjoint(reporters)
+                # An overdue pair may have been used by any worker whose reports lag. Otherwise only heralds matter.
+                if is_release_0_8 and run not in overdue_pairs:
+                    is_late = is_late and program.controller in find_late_workers(oldest_us)
+                    is_late = is_late and confirmed_us.get(program.controller, 0) < oldest_us
+                else:
+                    is_late = is_late and not find_late_workers(oldest_us).isdisjoint(program.workers)
                 is_stalled = now_us - record.progress_us > self.stall_timeout_us << record.stall_count
                 record.stall_count += is_stalled
                 if run in used_runs or is_stalled or is_late:
