@@ -72,15 +72,3 @@ def test_stream_of_ever_lighter_users_does_not_stop_the_queue(interval_s):
         assert scheduler.time_s < scheduler.network.model.settings.max_backlog_s
         scheduler.admit_program(f"light-{scheduler.time_s}", build_chain(2900 - round(80 * scheduler.time_s)))
         scheduler.finish_programs(scheduler.table.list_running()[0], elapsed_s=interval_s)
-
-
-def test_programs_that_span_regions_leave_most_of_the_saturating_count_to_the_others():
-    scheduler = Scheduler(GRID, regions=[index % 4 // 2 for index in range(16)])
-    ends = [(row * 4 + first, row * 4 + second) for row in range(4) for first, second in ((0, 3), (1, 2))]
-    demands = [build_demand(pinned=pair, remote_count=3000, depth=150) for pair in ends]
-    crossing = [scheduler.admit_program(f"user-{index % 8}", demands[index % 8]) for index in range(40)]
-    assert scheduler.table.crossing_count >= 32 and crossing[-1].blocker.message.endswith("saturate the links")
-    local = [scheduler.admit_program(f"user-{index % 8}", build_chain()) for index in range(40)]
-    assert sum(program.is_running for program in local) >= 26
-    scheduler.finish_programs(*[program for program in crossing if program.is_running])
-    assert crossing[-1].is_running

@@ -5,6 +5,7 @@ import numpy as np
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.network import FloatArray, IntArray, Network
 from qlease.scheduler.performance.queueing import compute_usable_link_share
+from qlease.scheduler.reservations.crossing_limit import INITIAL_CROSSING_LIMIT, CrossingLimit
 from qlease.scheduler.reservations.program import Blocker
 from qlease.scheduler.reservations.reservation import DataQubits
 from qlease.scheduler.reservations.table import ProgramTable
@@ -16,8 +17,6 @@ MIN_PROGRAM_COUNT = 32
 SATURATED_UTILIZATION = 1.25
 # This share of the running programs, in the order of their ranks, is light. That many may start beyond saturation.
 LIGHT_SHARE = 0.25
-# Programs that span regions may be waiting for the backbone. For any other, only this share of the count is theirs.
-CROSSING_SHARE = 0.2
 # Light programs start until this multiple of the hosts' limit runs. No other starts meanwhile, so the excess is brief.
 LIGHT_LIMIT_FACTOR = 1.5
 # Behind hubs, the same load on the links' usable capacity needs fewer programs. They fill the data qubits of the best
@@ -38,6 +37,7 @@ class Capacity:
     def __init__(self, network: Network, table: ProgramTable) -> None:
         self._network = network
         self.max_running_count = self.running_limit = self.compute_share(network.model.settings.max_running_programs)
+        self.crossing = CrossingLimit(table, self.compute_share(INITIAL_CROSSING_LIMIT))
         self._table = table
         self._saturating_count = max(MIN_PROGRAM_COUNT, PROGRAMS_PER_LINK * len(network.own_links))
         self._usable_link_share = compute_usable_link_share(network)
@@ -53,7 +53,6 @@ class Capacity:
         ignores_soft_limits: bool = False,
         is_light: bool = False,
         makes_bookings: bool = False,
-        spans_regions: bool = False,
     ) -> Blocker | None:
         """Return what keeps another program from running, once `starting_count` more have started."""
         count = self._table.running_count + starting_count
@@ -66,8 +65,6 @@ class Capacity:
             message = f"the hosts' CPU time limits the cluster to {self.running_limit} running programs"
             return Blocker("worker CPU", message)
         ignored_count = (is_light and not makes_bookings) * round(LIGHT_SHARE * self._saturating_count)
-        if not spans_regions:
-            ignored_count += max(self._table.crossing_count - round(CROSSING_SHARE * self._saturating_count), 0)
         if self._is_saturated(count - ignored_count):
             return Blocker("link", f"{count} running programs saturate the links")
         return None

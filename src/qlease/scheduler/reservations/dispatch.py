@@ -313,7 +313,8 @@ class Dispatcher:
         self.table.set_plan(program, plan)
         self.shares.update_program(program)
         program.blocker = blocker
-        if plan is None or not (self.capacity.check_running_count() or self.is_interactive(program)):
+        is_counted = blocker.is_backbone or self.capacity.check_running_count()
+        if plan is None or not (is_counted or self.is_interactive(program)):
             program.next_attempt_at_s = now_s + _REPLAN_INTERVAL_S * self._time_scale
         elif blocker.device is not None:
             program.next_attempt_at_s = now_s + _REVIEW_INTERVAL_S * self._time_scale
@@ -406,16 +407,13 @@ class Dispatcher:
         self, program: ScheduledProgram, footprint: Footprint, starting_count: int = 0
     ) -> Blocker | None:
         """Bookings precede every one-hop request, so a light program with any waits for saturated links too."""
-        check, is_interactive = self.capacity.check_running_count, self.is_interactive(program)
-        blocker = check(starting_count, ignores_soft_limits=is_interactive, spans_regions=footprint.spans_regions)
-        if blocker is None or blocker.resource == "queue" or not self._is_light(program):
-            return blocker
-        return check(
-            starting_count,
-            is_light=True,
-            makes_bookings=footprint.makes_bookings,
-            spans_regions=footprint.spans_regions,
-        )
+        check = self.capacity.check_running_count
+        blocker = check(starting_count, ignores_soft_limits=self.is_interactive(program))
+        if blocker is not None and blocker.resource != "queue" and self._is_light(program):
+            blocker = check(starting_count, is_light=True, makes_bookings=footprint.makes_bookings)
+        if blocker is None and footprint.spans_regions and program.demand.deadline_s is None:
+            return self.capacity.crossing.check_start(footprint.duration_s <= self.table.short_duration_s)
+        return blocker
 
     def _is_batch_running(self, program: ScheduledProgram) -> bool:
         """Return whether a waiting program must follow another of its batch. Only its home region decides that."""

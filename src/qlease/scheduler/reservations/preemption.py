@@ -35,6 +35,9 @@ class Preemptor:
         now_s, is_short = self._deadlines.now_s, self._table.is_short(claimant)
         if now_s < claimant.next_preemption_at_s or blocker.resource in ("devices", "quota"):
             return False
+        if is_short and blocker.is_backbone:
+            # It waits only for other short programs, whose restarts would add to the backbone's load.
+            return False
         wait_s = self._table.short_duration_s if is_short else MIN_WAIT_S * self._time_scale
         if blocker.is_running_count and now_s - self.released_at_s < wait_s:
             return False
@@ -57,6 +60,8 @@ class Preemptor:
         if not (is_short or blocker.is_running_count or wait_s > self._max_wait_s):
             return False
         assert program.plan is not None
+        if blocker.is_backbone and (self._table.is_short(program) or not program.plan.footprint.spans_regions):
+            return False
         is_holder = blocker.device is None or blocker.device in program.plan.footprint.resources
         return is_holder and self._deadlines.can_suspend(program, claimant, slice_s)
 

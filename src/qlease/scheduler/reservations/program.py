@@ -35,17 +35,21 @@ _STARTED_STATES: Final = (State.RUNNING, State.SUSPENDED, State.FINISHED)
 
 
 class Blocker(NamedTuple):
-    """Why a program cannot start now. `device` is the index of a resource that is hot, or that a deadline needs."""
+    """Why a program cannot start now. `device` is the index of a resource that is hot, or that a deadline needs.
+
+    With `is_backbone`, only the end of a program that spans regions would remove it.
+    """
 
     resource: Resource
     message: str
     device: int | None = None
     is_deadline: bool = False
+    is_backbone: bool = False
 
     @property
     def is_running_count(self) -> bool:
         """Whether the end of any running program would remove it."""
-        return self.device is None and self.resource in ("queue", "worker CPU", "link")
+        return self.device is None and not self.is_backbone and self.resource in ("queue", "worker CPU", "link")
 
 
 @dataclass(eq=False, slots=True)

@@ -19,7 +19,8 @@ SHORT_DURATION_S = 0.1
 class ProgramTable:
     """`running_load` sums the running programs, and `light_load` those of them that are light.
 
-    `crossing_count` of them span regions, and `running_batch_counts` counts them by `Demand.sequential_batch_id`.
+    `crossing_counts` counts those that span regions by `is_short`, and `running_batch_counts` all by
+    `Demand.sequential_batch_id`.
     Change a program's `state`, `plan` and `remaining_fraction` only through this class. `deadline_revision` counts
     those changes for the programs with deadlines, and `tightening_revision` those that may make one of them urgent.
     """
@@ -31,7 +32,8 @@ class ProgramTable:
         self.active_counts: Counter[str] = Counter()
         self.running_counts: Counter[str] = Counter()
         self.running_batch_counts: Counter[str] = Counter()
-        self.deadline_revision = self.tightening_revision = self.crossing_count = 0
+        self.deadline_revision = self.tightening_revision = 0
+        self.crossing_counts = [0, 0]
         self.short_duration_s = SHORT_DURATION_S * network.testbed.spec.time_scale
         self._network = network
         self._mean_utilization: float | None = None
@@ -143,7 +145,8 @@ class ProgramTable:
         assert self._with_deadline.keys() == {p.id for p in programs if p.demand.deadline_s is not None}
         assert self.running_count + self.waiting_count == len(programs)
         assert self.active_counts == Counter(program.user for program in programs)
-        assert self.crossing_count == sum(p.plan.footprint.spans_regions for p in self._running.values() if p.plan)
+        kinds = [self.is_short(p) for p in self._running.values() if p.plan and p.plan.footprint.spans_regions]
+        assert self.crossing_counts == [kinds.count(False), kinds.count(True)]
         assert self.running_counts == Counter(program.user for program in self._running.values())
         batch_ids = [program.demand.sequential_batch_id for program in self._running.values()]
         assert self.running_batch_counts == Counter(filter(None, batch_ids))
@@ -185,7 +188,7 @@ class ProgramTable:
             for load in (self.running_load, self.light_load)[: 1 + program.is_light]:
                 load.add_footprint(program.plan.footprint, program.remaining_fraction, sign)
             self._mean_utilization = None
-            self.crossing_count += sign * program.plan.footprint.spans_regions
+            self.crossing_counts[self.is_short(program)] += sign * program.plan.footprint.spans_regions
 
 
 def _check_plan(program: ScheduledProgram, plan: Plan | None) -> None:
