@@ -332,6 +332,7 @@ class CatalogLeader:
         else:
             running_count = sum(record.placement is not None for record in self.state.programs.values())
         should_shed = self._update_running_limit(statuses, running_count)
+        controller = self.workers.list_statuses(only_fresh=True).get(self.layout.controller)
         return ClusterConditions(
             running_count=running_count,
             running_limit=self.running_limit,
@@ -342,6 +343,7 @@ class CatalogLeader:
             commit_latency_ns=max((status.commit_latency_ns for _, status in statuses), default=0),
             avoided_processors=self.workers.list_avoided_processors(),
             is_isolated=self.workers.is_isolated,
+            backbone_lag_ns=controller.lag_ns if controller and self.layout.regional_controllers else None,
         )
 
     def _update_running_limit(self, statuses: list[tuple[int, ShardStatus]], running_count: int) -> bool:
