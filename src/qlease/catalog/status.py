@@ -53,7 +53,7 @@ class ProcessorSummary(msgspec.Struct, frozen=True, kw_only=True):
 class WorkerSummary(msgspec.Struct, frozen=True, kw_only=True):
     """The last status of one worker. A worker appears once it has been heard from or is down.
 
-    `fault_counts`, `paused_s` and `held_s` start at 0 with each process; see `WorkerStatus`.
+    `fault_counts` and `paused_s` start at 0 with each process; see `WorkerStatus`.
     """
 
     index: int
@@ -64,7 +64,6 @@ class WorkerSummary(msgspec.Struct, frozen=True, kw_only=True):
     sent_frame_count: int
     fault_counts: dict[str, int] = {}
     paused_s: float = 0.0
-    held_s: float = 0.0
 
 
 class Refusal(msgspec.Struct, frozen=True, kw_only=True):

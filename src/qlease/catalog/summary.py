@@ -191,7 +191,6 @@ def _summarize_workers(leader: CatalogLeader) -> list[WorkerSummary]:
                 sent_frame_count=status.sent_frame_count if status else 0,
                 fault_counts=status.fault_counts if status else {},
                 paused_s=status.paused_ns / SECOND if status else 0.0,
-                held_s=status.held_ns / SECOND if status else 0.0,
             )
         )
     return summaries

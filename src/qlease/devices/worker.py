@@ -206,7 +206,6 @@ class Worker:
             relay_loss_count=self._relay.losses.count_losses(),
             fault_counts=dict(self._fault_counts),
             paused_ns=scheduler.pause_ns if scheduler else 0,
-            held_ns=self._controller.get_held_ns() if self._controller else 0,
         )
 
     def begin_shutdown(self) -> None:

@@ -414,7 +414,7 @@ class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
     `peer_round_trips_ns` is keyed by neighboring worker. `busy_runs` wait for a local operation, for their plan to
     load or for a `StartGate`. `relay_loss_count` is how often a ping has recently been lost on its best path to a
     relay. `fault_counts` counts the rollbacks that it has requested, by cause. `paused_ns` is for how long its
-    controller has paused the links, and `held_ns` the sum of the times for which its `StartGate` has held runs.
+    controller has paused the links.
     """
 
     incarnation: int
@@ -434,7 +434,6 @@ class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
     relay_loss_count: int = 0
     fault_counts: dict[str, int] = {}
     paused_ns: int = 0
-    held_ns: int = 0
 
 
 LATENCY_BUCKETS_MS = (0.25, 0.5, 0.75, 1, 1.5, 2, 2.5, 3, 4, 5, 7.5, 10, 15, 25, 50, float("inf"))

@@ -19,7 +19,6 @@ from qlease.devices.messages import BackbonePart, ChannelMessage, RunReady, Sche
 from qlease.devices.region import tracing
 from qlease.devices.region.grouping import NO_ROWS, pack_groups, select_rows
 from qlease.devices.region.reporting import report_heralds
-from qlease.devices.region.start_gate import StartGate
 from qlease.model.steps import Steps
 from qlease.protocol.reports import ReadyReport, RunPlan
 
@@ -76,17 +75,10 @@ class Controller(Generic[SchedulerT]):
         # Those that are ready, but whose shard's leases have expired.
         self._unleased_runs: dict[int, None] = {}
         self._started: set[int] = set()
-        is_backbone = worker == host.layout.controller and bool(host.layout.regional_controllers)
-        self._gate = StartGate(host.events.real_ns) if is_backbone else None
-        self._held_runs = self._gate.held_runs if self._gate else {}
 
     def list_busy_runs(self) -> list[int]:
         """Return the runs that are right to have no new result."""
-        return [*self.scheduler.list_busy_runs(self._events.real_ns), *self._held_runs, *self._loads]
-
-    def get_held_ns(self) -> int:
-        """Return the sum of the times for which runs have been held."""
-        return self._gate.held_ns if self._gate else 0
+        return [*self.scheduler.list_busy_runs(self._events.real_ns), *self._loads]
 
     def take_load(self) -> tuple[int, int]:
         """Return the number of heralds since the last call, and for how long the testbed has paused."""
@@ -128,7 +120,6 @@ class Controller(Generic[SchedulerT]):
     def stop_run(self, run: int) -> None:
         del self._children[run]
         self._loads.remove_run(run)
-        self._held_runs.pop(run, None)
         self._waiting.pop(run, None)
         self._unleased_runs.pop(run, None)
         self._started.discard(run)
@@ -144,16 +135,11 @@ class Controller(Generic[SchedulerT]):
                 self._waiting[number].missing_workers.add(worker)
                 self._loads.remove_run(number)
                 self.scheduler.stop_run(number)
-                self._held_runs.pop(number, None)
             else:
                 self._host.fault_run(self._host.runs[number], "peer_restart")
 
     def run_timers(self) -> None:
         """The worker calls this periodically."""
-        if self._gate:
-            started_count = len(self._started) + len(self._loads)
-            for number in self._gate.release_runs(started_count, self._events.real_ns):
-                self._queue_load(number)
 
     def get_next_due_ns(self) -> int:
         """Return the network time of the next turn."""
@@ -167,8 +153,6 @@ class Controller(Generic[SchedulerT]):
 
     def record_turn(self, busy_ns: int) -> None:
         """Take the duration of a turn of the worker that has just ended."""
-        if self._gate:
-            self._gate.busy_ns += busy_ns
         self._idle_until_ns = max(self._idle_until_ns, self._events.real_ns) + round(
             busy_ns * (1 / MAX_BUSY_FRACTION - 1)
         )
@@ -183,9 +167,7 @@ class Controller(Generic[SchedulerT]):
                 for number in sorted(self._started.intersection(session.leases)):
                     host.fault_run(host.runs[number], "lease_expired")
         earliest_ns, horizon_ns = self._choose_interval()
-        self._pause_ns += (pause_ns := self.scheduler.advance(earliest_ns, horizon_ns, MAX_EVENTS_PER_TURN))
-        if self._gate:
-            self._gate.pause_ns += pause_ns
+        self._pause_ns += self.scheduler.advance(earliest_ns, horizon_ns, MAX_EVENTS_PER_TURN)
         schedule = self.scheduler.take_schedule()
         self._herald_count += len(schedule.heralds)
         self._report_heralds(schedule.heralds)
@@ -249,8 +231,8 @@ class Controller(Generic[SchedulerT]):
         self._unleased_runs.pop(run.number, None)
         if not self._is_leased(run.session.expires_ns):
             self._unleased_runs[run.number] = None
-        elif not (self._gate and self._gate.try_hold(run, waiting.plan, len(self._started) + len(self._loads))):
-            self._queue_load(run.number)
+        else:
+            self._loads.add_load(waiting.plan, self._start_run(run.number))
 
     def _start_run(self, number: int) -> Steps[None]:
         """The run counts as waiting until it is loaded, so that a restart of its executor only delays it."""
@@ -265,9 +247,6 @@ class Controller(Generic[SchedulerT]):
         del self._waiting[number]
         self._started.add(number)
         self.scheduler.set_lease(run.lease, get_start_ns())
-
-    def _queue_load(self, number: int) -> None:
-        self._loads.add_load(self._waiting[number].plan, self._start_run(number))
 
     def _report_heralds(self, records: Records) -> None:
         reservations = []

@@ -144,8 +144,6 @@ def _collect_resources(status: ClusterStatus) -> Iterator[Metric]:
     yield _build_gauge("worker_busy_ratio", "Recent share of time spent on events.", "worker", busy_fractions)
     paused_s = {str(worker.index): worker.paused_s for worker in status.workers if worker.paused_s}
     yield _build_counter("links_paused_seconds", "Time for which a controller paused its links.", "worker", paused_s)
-    held_s = {str(worker.index): worker.held_s for worker in status.workers if worker.held_s}
-    yield _build_counter("runs_held_seconds", "Summed time for which the backbone held runs.", "worker", held_s)
     faults = CounterMetricFamily(
         "qlease_worker_faults", "Rollbacks that a worker requested.", labels=["worker", "cause"]
     )
