@@ -266,6 +266,7 @@ class RunPlan(msgspec.Struct, array_like=True):
     pair_noise: PairNoise | None = None
     # The pair lifetime of the program's version of the testbed, which an update may have changed.
     lifetime_ns: int | None = None
+    # Only a backbone of release 0.7.0 reads this.
     has_deadline: bool = False
     # Whether `Demand.barrier_ns` is set, from `RELEASE_0_8_VERSION` on.
     has_barriers: bool = False
