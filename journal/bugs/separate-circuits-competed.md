@@ -9,3 +9,12 @@
 - Cost: `run` returns only when the last circuit is accepted if it submits in sequence, and a refusal of a later circuit comes after the earlier ones have run. Circuits with several hops run twice.
   Explicit `executions` avoids both.
 - Tests: `test_backend_runs_circuits_in_sequence_if_waits_change_their_noise` and `test_pennylane_runs_tapes_in_sequence_if_waits_change_their_noise` in `tests/client/test_job_states.py`.
+
+## With a deadline
+
+`deadline_s` kept the circuits side by side, because separate submissions are admitted together only then. They now run in sequence too, and each is submitted with what remains of the call's deadline.
+A job that may have to repeat its circuits starts that in the background, because the deadline also runs while nobody asks for the result.
+
+- Rejected: the whole `deadline_s` for each circuit, with which a call could take that many times as long. One batch is admitted as a whole, but has the limits above, and none that spans regions may have a deadline.
+- Cost: a later circuit can be refused after earlier ones have run. The error has a note with the time that remained.
+- Tests: the cases `with a deadline` of the tests above, `test_circuits_in_sequence_share_the_deadline_of_their_call` and `test_circuit_that_no_longer_fits_the_deadline_of_its_call_is_refused`.

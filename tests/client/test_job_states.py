@@ -62,8 +62,13 @@ def assert_programs_ran_in_sequence(programs):
 
 WAIT_DEPENDENT_OPTIONS = pytest.mark.parametrize(
     "options",
-    [{"partition": [0, 1], "pinned": True, "noise": {"t2_ms": 100}}, {"partition": [0, 2], "pinned": True}],
-    ids=["relaxation", "hops"],
+    [
+        {"partition": [0, 1], "pinned": True, "noise": {"t2_ms": 100}},
+        {"partition": [0, 2], "pinned": True},
+        {"partition": [0, 1], "pinned": True, "noise": {"t2_ms": 100}, "deadline_s": 600},
+        {"partition": [0, 2], "pinned": True, "deadline_s": 600},
+    ],
+    ids=["relaxation", "hops", "relaxation with a deadline", "hops with a deadline"],
 )
 
 
@@ -101,3 +106,19 @@ def test_backend_does_not_repeat_other_circuits(small_cluster, options):
     programs = job.programs
     job.result()
     assert job.programs == programs
+
+
+def test_circuits_in_sequence_share_the_deadline_of_their_call(small_cluster):
+    backend, circuit = qlease.QleaseBackend(small_cluster), build_delayed_circuit().assign_parameters([10])
+    job = backend.run([circuit] * 3, shots=1, partition=[0, 2], pinned=True, deadline_s=600)
+    first_programs = job.programs
+    wait_until(lambda: job.programs != first_programs)
+    deadlines_s = [program.last_status.deadline_s for program in job.programs]
+    assert 600 > deadlines_s[0] > deadlines_s[1] > deadlines_s[2]
+
+
+def test_circuit_that_no_longer_fits_the_deadline_of_its_call_is_refused(small_cluster):
+    backend, circuit = qlease.QleaseBackend(small_cluster), build_delayed_circuit().assign_parameters([1_000_000])
+    with pytest.raises(qlease.ProgramRefusedError) as caught:
+        backend.run([circuit] * 5, shots=1, partition=[0, 1], noise={"t2_ms": 100}, deadline_s=4)
+    assert "run in sequence" in caught.value.__notes__[0]

@@ -24,12 +24,12 @@ class Interference(Enum):
 def predict_interference(runner: Runner, submissions: Sequence[Submission]) -> Interference:
     """`submissions` differ only in their circuits, shots, seeds and names.
 
-    A virtual cluster runs each one alone. Explicit `executions` ask for overlap, and deadlines are admitted together.
+    A virtual cluster runs each one alone. Explicit `executions` ask for overlap.
     """
     if not isinstance(runner, Client) or len(submissions) < 2 or all(item.shots == 0 for item in submissions):
         return Interference.NEVER
     first = submissions[0]
-    if first.ideal or first.executions is not None or first.deadline_s is not None:
+    if first.ideal or first.executions is not None:
         return Interference.NEVER
     if (
         first.purification_rounds

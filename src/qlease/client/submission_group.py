@@ -1,20 +1,25 @@
 """Submissions that are cancelled together, including those that are accepted only after the cancellation."""
 
 import threading
+import time
 from collections import deque
 from collections.abc import Sequence
 from concurrent import futures
+
+import msgspec
 
 from qlease.client.background import start_background_call
 from qlease.client.client import Client
 from qlease.client.handles import BatchHandle, ProgramHandle, Runner
 from qlease.client.http.failover import AdmissionBackoff
-from qlease.model.errors import QleaseError, UnavailableError
+from qlease.model.errors import ProgramRefusedError, QleaseError, UnavailableError
 from qlease.model.program import Submission
 
 _MAX_CONCURRENT_REQUESTS = 8
 # Windows delivers Ctrl-C only between waits.
 _WAIT_SLICE_S = 0.2
+# A deadline must be positive. The cluster refuses this one, and states what the program needs.
+_EXPIRED_DEADLINE_S = 0.001
 
 
 class SubmissionGroup:
@@ -27,6 +32,7 @@ class SubmissionGroup:
         self._workers: list[futures.Future[None]] = []
         self._failures: list[str] = []
         self._stop_event = threading.Event()
+        self._first_accepted_s: float | None = None
 
     @property
     def handles(self) -> list[ProgramHandle | BatchHandle]:
@@ -65,17 +71,32 @@ class SubmissionGroup:
                 worker.result()
         if len(self._handles) < len(submissions):
             raise QleaseError("the job was cancelled before all of its circuits were submitted")
+        if self._first_accepted_s is None:
+            self._first_accepted_s = time.monotonic()
         return self.handles
 
     def submit_in_sequence(
         self, runner: Runner, submissions: Sequence[Submission], admission_timeout_s: float
     ) -> list[ProgramHandle | BatchHandle]:
-        """Like `submit_all`, but each submission waits until the previous one has completed."""
+        """Like `submit_all`, but each submission waits until the previous one has completed.
+
+        A `deadline_s` counts from the group's first acceptance, so each submission gets what remains of it.
+        """
         handles: list[ProgramHandle | BatchHandle] = []
         for submission in submissions:
             if handles:
                 handles[-1].result()
-            handles += self.submit_all(runner, [submission], admission_timeout_s)
+            reduced = self._reduce_deadline(submission)
+            try:
+                handles += self.submit_all(runner, [reduced], admission_timeout_s)
+            except ProgramRefusedError as error:
+                if reduced.deadline_s != submission.deadline_s:
+                    error.add_note(
+                        "these circuits run in sequence, because they would change each other's noise, and only "
+                        f"{reduced.deadline_s:.3g} s of deadline_s={submission.deadline_s:g} remained; raise "
+                        "`deadline_s`, or set `executions` to run them side by side"
+                    )
+                raise
         return handles
 
     def abort(self) -> list[str]:
@@ -86,6 +107,12 @@ class SubmissionGroup:
         while futures.wait(self._workers, _WAIT_SLICE_S).not_done:
             pass
         return list(self._failures)
+
+    def _reduce_deadline(self, submission: Submission) -> Submission:
+        if submission.deadline_s is None or self._first_accepted_s is None:
+            return submission
+        remaining_s = submission.deadline_s - (time.monotonic() - self._first_accepted_s)
+        return msgspec.structs.replace(submission, deadline_s=max(remaining_s, _EXPIRED_DEADLINE_S))
 
     def _submit_one(
         self, runner: Runner, submission: Submission, admission_timeout_s: float

@@ -63,6 +63,9 @@ class QleaseJob(JobV1):  # type: ignore[misc]
         self._repetition_lock = threading.Lock()
         self._is_cancelled = False
         self._result: Result | None = None
+        if repeat is not None and self._requests[0].submission.deadline_s is not None:
+            # The deadline also runs while the caller does not ask for the result.
+            start_background_call(lambda: self._wait_for_results(None))
 
     @property
     def programs(self) -> list[ProgramHandle]:
