@@ -7,6 +7,7 @@ from qiskit.circuit import Parameter
 
 import qlease
 from qlease.client.submissions import build_batch_submission
+from tests.expected_failures import expect_failure
 
 SOURCE = """OPENQASM 3; // input float old;
 input float[64] a; /* input float unused; */ input angle
@@ -170,3 +171,54 @@ def test_point_that_is_labeled_with_a_symbol_runs(tmp_path, labels):
     rows = (f"{label},{value},{value}\n" for value, label in enumerate(labels.split(",")))
     (tmp_path / "points").write_text("note,a,b\n" + "".join(rows))
     assert build_batch_submission(SOURCE, tmp_path / "points").bindings["a"] == (0, 1, 2, 3)
+
+
+@pytest.mark.parametrize(
+    ("text", "statistic"),
+    [
+        ("a,b\n1,2\n3,5\n4,7\n", "sum"),
+        ("a,b\n1,2\n3,5\n2,3.5\n", "mean"),
+        ("a,b\n1,2\n3,5\n4,7\n2,3.5\n1,2\n3,5\n", "sum"),
+        ("a,b\n1,2\n3,4\n2,3\n", "mean"),
+        ("note,a,b\nx,1,2\ny,3,5\n,4,7\n", "sum"),
+        (",a,b\n0,1,2\n1,3,5\n2,1.41,2.12\n", "standard deviation"),
+        (pd.DataFrame({"a": [1, 3, 4], "b": [2, 5, 7]}).to_json(), "sum"),
+        ("note,a,b\nx,1,5\ny,3,2\nMin,1,2\nMax,3,5\n", "minimum"),
+        ("note,a,b\nx,1,5\ny,3,2\nMaximum value,3,5\n", "maximum"),
+        ("note,a,b\nx,1,5\ny,7,3\nCount,2,2\n", "count"),
+    ],
+)
+def test_row_with_the_statistics_of_the_others_is_refused(tmp_path, text, statistic):
+    (tmp_path / "points").write_text(text)
+    with pytest.raises(qlease.InvalidInputError, match=f"point 2 .*has the {statistic} of the rows above"):
+        build_batch_submission(SOURCE, tmp_path / "points")
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        (0.9, 0.95, 0.995, 1),
+        (1, 2, 3, 4, 5, 6),
+        (0, 1, 2),
+        (1, 1, 1),
+        (0, 0, 0),
+        (0, 0, 1, 1),
+        (0, 1, 2, 0, 1, 2),
+        (1, 2, 4, 8, 16, 32, 64, 128),
+    ],
+)
+def test_scan_without_labels_runs(tmp_path, values):
+    (tmp_path / "points").write_text("a,b\n" + "".join(f"{value},{value}\n" for value in values))
+    assert build_batch_submission(SOURCE, tmp_path / "points").bindings["a"] == values
+
+
+def test_ambiguous_scan_runs_as_json_lists(tmp_path):
+    (tmp_path / "points").write_text('{"a": [1, 2, 3], "b": [1, 2, 3]}')
+    assert build_batch_submission(SOURCE, tmp_path / "points").bindings["a"] == (1, 2, 3)
+
+
+@expect_failure("the file equals a grid of two by two points", "assert point_count")
+def test_row_of_maxima_without_a_label_is_no_point(tmp_path):
+    (tmp_path / "points").write_text("a,b\n1,1\n1,5\n2,1\n2,5\n")
+    point_count = build_batch_submission(SOURCE, tmp_path / "points").point_count
+    assert point_count == 3

@@ -34,6 +34,7 @@ def read_bindings_file(path: Path, input_names: Collection[str]) -> dict[str, An
             document = msgspec.json.decode(text, type=dict)
             names, columns = list(document), list(document.values())
             selected = _select_columns(names, columns, input_names)
+            is_table = any(isinstance(cells, Mapping) for cells in columns)
         else:
             # Python's `csv` module ends lines with two carriage returns in a text file on Windows.
             lines = re.split(r"\r*\n|\r", text)
@@ -41,12 +42,14 @@ def read_bindings_file(path: Path, input_names: Collection[str]) -> dict[str, An
             rows = _read_rows(lines[header.line_index + 1 :], header)
             names, columns = header.names, list(zip(*rows, strict=True))
             selected = _convert_decimal_commas(_select_columns(names, columns, input_names), header.delimiter)
+            is_table = True
         ignored = (
             cells for name, cells in zip(_match_names(names, input_names), columns, strict=True) if name not in selected
         )
         check_summary_rows(
-            (_list_cells(cells) for cells in ignored if isinstance(cells, Mapping | list | tuple)),
+            [_list_cells(cells) for cells in ignored if isinstance(cells, Mapping | list | tuple)],
             list(map(_list_cells, selected.values())),
+            is_table,
         )
         return selected
     except (InvalidInputError, msgspec.DecodeError, csv.Error) as error:

@@ -1,9 +1,12 @@
 """Finds the row of totals or averages that a spreadsheet or pandas adds to a table of points."""
 
-import math
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
 
 from qlease.model.errors import InvalidInputError
 
@@ -13,25 +16,64 @@ _SUMMARY_WORDS = (
     r"|итого?|всего|сумма|合計|合计|总计|総計|集計|汇总|平均|합계"
 )
 _SUMMARY_LABEL = re.compile(rf"\W*(?:{_SUMMARY_WORDS})\W*", re.IGNORECASE)
-_SUMMARY_WORD = re.compile(rf"\b(?:{_SUMMARY_WORDS}|all|overall)\b", re.IGNORECASE)
-# A spreadsheet saves its cells as it has rounded them.
-_RELATIVE_TOLERANCE = 0.01
+_SUMMARY_WORD = re.compile(rf"\b(?:{_SUMMARY_WORDS}|all|overall|min(?:imum)?|max(?:imum)?|count)\b", re.IGNORECASE)
+# A spreadsheet saves its cells as it has rounded them: to a few decimals, or to six digits or more.
+_MAX_ROUNDED_DECIMALS = 4
+_ROUNDED_TOLERANCE = 0.01
+_UNROUNDED_TOLERANCE = 1e-4
+_MAX_SUMMARY_ROW_COUNT = 8
+
+_Floats = NDArray[np.float64]
+_Statistics = dict[str, Callable[..., Any]]
+_UNLABELED_STATISTICS: _Statistics = {
+    "sum": np.sum,
+    "mean": np.mean,
+    "standard deviation": partial(np.std, ddof=1),
+    "minimum": np.min,
+    "maximum": np.max,
+    "median": np.median,
+}
+# The last point of the scan 0, 1, 2, ... is the count of the others.
+_LABELED_STATISTICS: _Statistics = _UNLABELED_STATISTICS | {"count": np.size}
 
 
-def check_summary_rows(text_columns: Iterable[Sequence[Any]], input_columns: Sequence[Sequence[Any]]) -> None:
-    """Refuse a row whose label names a summary, and one that has a summary's values and an unusual label."""
-    for labels in text_columns:
-        texts = ["" if label is None else str(label) for label in labels]
-        points = [point for point, text in enumerate(texts) if _SUMMARY_LABEL.fullmatch(text)]
-        points += [
-            point
-            for point in _list_unusual_labels(texts)
-            if all(_ends_with_aggregate(cells[: point + 1]) for cells in input_columns)
-        ]
-        if points:
+def check_summary_rows(
+    text_columns: Sequence[Sequence[Any]], input_columns: Sequence[Sequence[Any]], is_table: bool
+) -> None:
+    """Refuse a row whose label names a summary, and one that has a summary's values and no ordinary label.
+
+    Unless the file `is_table`, rows without a label are points whatever their values.
+    """
+    columns = [["" if label is None else str(label) for label in labels] for labels in text_columns]
+    for texts in columns:
+        if points := [point for point, text in enumerate(texts) if _SUMMARY_LABEL.fullmatch(text)]:
             raise InvalidInputError(
                 f"point {points[0]} is labeled {texts[points[0]]!r:.40}, like a summary of other rows; remove that "
                 "row, or its label if it is a point"
+            )
+    try:
+        rows = np.array([list(map(float, cells)) for cells in input_columns]).T
+    except (TypeError, ValueError, OverflowError):
+        return
+    for texts in columns:
+        for point in _list_unusual_labels(texts[: len(rows)]):
+            if names := _match_statistics(rows[:point], rows[point], _LABELED_STATISTICS):
+                raise InvalidInputError(
+                    f"point {point} is labeled {texts[point]!r:.40}, and has the {names[0]} of the rows above it; "
+                    "remove that row, or change its label if it is a point"
+                )
+    for point in range(len(rows) - 1, len(rows) - 1 - _MAX_SUMMARY_ROW_COUNT * is_table, -1):
+        if point < 2 or any(map(str.isalpha, "".join(text for texts in columns for text in texts[point : point + 1]))):
+            return
+        matches = [_match_statistics(rows[:point], row, _UNLABELED_STATISTICS) for row in rows[point:]]
+        # The last rows of a grid or of a repeated scan also have statistics of the others, but only earlier values.
+        has_new_value = not all(np.isin(column[point:], column[:point]).all() for column in rows.T)
+        is_mean = len(matches) == 1 and "mean" in matches[0] and np.ptp(rows, axis=0).any()
+        if all(matches) and len(set(map(tuple, matches))) == len(matches) and (has_new_value or is_mean):
+            raise InvalidInputError(
+                f"point {point} has no label, and has the {matches[0][0]} of the rows above it, so it may be a "
+                "summary; remove that row. If it is a point, name every row in a column of text, or write the file as "
+                'JSON lists, like {"theta": [1, 2, 3]}'
             )
 
 
@@ -48,12 +90,16 @@ def _list_unusual_labels(texts: list[str]) -> list[int]:
     return points
 
 
-def _ends_with_aggregate(cells: Sequence[Any]) -> bool:
-    """Return whether the last cell is the sum or the mean of two or more others."""
-    try:
-        *values, last = map(float, cells)
-    except (TypeError, ValueError, OverflowError):
-        return False
-    return len(values) > 1 and any(
-        math.isclose(last, sum(values) / count, rel_tol=_RELATIVE_TOLERANCE, abs_tol=1e-9) for count in (1, len(values))
-    )
+def _match_statistics(rows: _Floats, row: _Floats, statistics: _Statistics) -> list[str]:
+    """Return the `statistics` of `rows` that equal `row`. A row of totals may have sums in some columns and means."""
+    if len(rows) < 2:
+        return []
+    with np.errstate(all="ignore"):
+        is_rounded = (row == row.round(_MAX_ROUNDED_DECIMALS)) & ((rows % 1).any(axis=0) | (row % 1 != 0))
+        tolerances = np.maximum(abs(row) * np.where(is_rounded, _ROUNDED_TOLERANCE, _UNROUNDED_TOLERANCE), 1e-9)
+        is_equal = {
+            name: abs(row - compute(rows, axis=0)) <= tolerances * (compute not in (np.min, np.max))
+            for name, compute in statistics.items()
+        }
+    is_equal["sum or mean"] = is_equal["sum"] | is_equal["mean"]
+    return [name for name, columns in is_equal.items() if columns.all()]
