@@ -15,3 +15,14 @@ repairs the quotas of earlier restores at the upgrade. See [the design](../archi
 **Cost.** Deleting an archived program gets 503 while the store rejects writes. After an upgrade or a restore, each shard reads each of its manifests once.
 
 **Still open.** Bundles that were begun after the backup [stay in the store](../archive-ownership.md#what-a-take-over-leaves), and so does an upload with a manifest that a change of the URL interrupted.
+
+## A program that the backup has on disk
+
+Its marker is under the prefix of a bundle that the backup does not know. A deletion now also stores an empty object under its instance's name, for ever. A new instance lists those of its ancestors, once in each term,
+and deletes the programs that it has with the same ID and submission time. One that the backup has unfinished is deleted when it ends.
+
+- Wrong guess: the ID alone. A restored cluster may accept the same key again, and the next leader would have deleted that new program.
+- Rejected: reading the manifests of all later bundles. They also have the tombstones of retention and of programs that were never archived, and recovering those is what a backup is for.
+- Cost: one more write for each deletion of an archived program, and one listing for each ancestor after an election of a restored shard.
+- Open: the program is readable until that listing has answered. A backup from before the first `archive set` names no ancestor, and 0.7.0 stored no such object.
+- Tests: `test_deletion_holds_for_a_program_that_was_archived_after_the_backup` and the two after it.

@@ -8,6 +8,7 @@ from qlease.ledger.archive import archiver, periods, registry
 from qlease.ledger.archive.eraser import SWEEP_DELAY_S, Eraser
 from qlease.ledger.archive.ownership import Ownership
 from qlease.model.errors import ArchiveDamagedError, UnavailableError
+from qlease.model.program import ProgramStatus
 from qlease.model.time_units import SECOND
 from qlease.protocol import ledger_api as api
 from tests.archive import harness
@@ -298,3 +299,79 @@ def test_deletion_after_a_restore_erases_the_copy_that_was_archived_after_the_ba
     delete_program(cluster, job)
     cluster.simulator.run_for(2 * SWEEP_DELAY_S * SECOND)
     assert not is_in_store(cluster, job)
+
+
+@pytest.mark.parametrize(("kind", "is_running"), [("restore", False), ("directory", False), ("directory", True)])
+def test_deletion_holds_for_a_program_that_was_archived_after_the_backup(cluster, kind, is_running):
+    harness.set_archive(cluster, after_s=3600)
+    (kept,) = close_programs(cluster, ["researcher"])
+    cluster.simulator.run_for(2 * SECOND)
+    if is_running:
+        deleted = harness.submit_program(cluster, "colleague", gate_count=400)
+        wait_until(cluster, lambda: deleted.id in get_leader(cluster).state.programs)
+    else:
+        (deleted,) = close_programs(cluster, ["colleague"])
+    copy, catalog_disks = create_copy(cluster, kind), {name: cluster.disks[name].clone() for name in cluster.groups[0]}
+    wait_until(cluster, lambda: not get_leader(cluster).state.programs)
+    archive_programs(cluster)
+    delete_program(cluster, deleted)
+    wait_until(cluster, lambda: not is_in_store(cluster, deleted))
+    for name in catalog_disks:
+        cluster.crash_node(name)
+    cluster.disks |= catalog_disks
+    for name in catalog_disks:
+        cluster.start_node(name)
+    run_from_disks(cluster, duration_s=10 if is_running else 1, **copy)
+    assert_is_deleted(cluster, deleted)
+    assert harness.list_ids(cluster) == [kept.id] and not is_in_store(cluster, deleted)
+
+
+def test_deletion_leaves_a_later_program_with_the_same_id(cluster):
+    archive_new_programs(cluster, ["researcher"])
+    backup = harness.back_up_shard(cluster)
+    (job,) = archive_new_programs(cluster, ["researcher"])
+    delete_program(cluster, job)
+    run_from_disks(cluster, backup, 0)
+    call_shard(cluster, harness.build_creation(job), ProgramStatus)
+    call_shard(cluster, api.CancelProgram(job.id, None), ProgramStatus)
+    harness.restart_shard(cluster)
+    cluster.simulator.run_for(10 * SECOND)
+    assert job.id in harness.list_ids(cluster)
+
+
+def test_deletion_in_a_drill_leaves_a_program_that_the_backup_has_on_disk(cluster):
+    harness.set_archive(cluster, after_s=3600)
+    (job,) = close_programs(cluster, ["researcher"])
+    cluster.simulator.run_for(2 * SECOND)
+    drill, backup = (harness.back_up_shard(cluster, history_id) for history_id in (98, 99))
+    run_from_disks(cluster, drill, 0)
+    archive_programs(cluster)
+    delete_program(cluster, job)
+    run_from_disks(cluster, backup, 5)
+    assert harness.list_ids(cluster) == [job.id]
+
+
+def test_clone_erases_nothing_until_one_take_over_that_holds_for_all_its_leaders(cluster):
+    (job,) = archive_new_programs(cluster, ["researcher"])
+    cluster.object_store.copied_us = harness.read_wall_time_us(cluster)
+    run_from_disks(cluster, copy_disks(cluster), 0)
+    delete_program(cluster, job)
+    cluster.simulator.run_for(10 * SECOND)
+    assert is_in_store(cluster, job) and harness.get_status(cluster).has_foreign_objects
+    harness.take_over(cluster)
+    wait_until(cluster, lambda: not is_in_store(cluster, job))
+    (later,) = archive_new_programs(cluster, ["researcher"])
+    cluster.crash_node(cluster.find_leader(cluster.groups[1]))
+    get_leader(cluster)
+    delete_program(cluster, later)
+    wait_until(cluster, lambda: not is_in_store(cluster, later))
+
+
+@expect_failure("a backup from before the first archive names no earlier instance", "list_ids(cluster) == []")
+def test_deletion_holds_through_a_backup_from_before_the_archive(cluster):
+    (job,) = close_programs(cluster, ["researcher"])
+    backup = harness.back_up_shard(cluster)
+    archive_programs(cluster)
+    delete_program(cluster, job)
+    run_from_disks(cluster, backup, 5)
+    assert harness.list_ids(cluster) == []

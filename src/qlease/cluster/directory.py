@@ -37,6 +37,7 @@ class ClusterDirectory:
         self.cluster_id_file = self.path / "cluster.id"
         self.start_history_file = self.path / "start-history"
         self.layout_seal_file = self.path / "layout-seal"
+        self.location_file = self.path / "location.json"
         self.no_restart_file = self.path / "no-restart"
         self.manifest_file = self.path / "manifest.json"
         self.staging_directory = self.path / "incomplete-qlease"

@@ -119,6 +119,7 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
         rebuild_state=partial(_rebuild_shard_state, layout, directory, runner.name) if is_ledger else None,
     )
     if is_ledger:
+        from qlease.cluster.location import record_location
         from qlease.cluster.node.memory_limit import find_replica_memory_limit
         from qlease.ledger.archive.service import ArchiveDriver, build_thread_executor
         from qlease.ledger.memory import PROCESS_MEMORY
@@ -135,8 +136,8 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
         router.maps.subscribe(share_memory)
         open_store = partial(open_object_store, directory.archive_credentials_file, not config.is_local)
         executor = build_thread_executor(runner.call_soon_threadsafe)
-        driver = ArchiveDriver(open_store, executor, get_cluster_id(config))
-        # A deployment's replicas have different directories, and its copies begin with a restore.
+        driver = ArchiveDriver(open_store, executor, get_cluster_id(config), copied_us=record_location(directory))
+        # A deployment's replicas have different directories.
         if config.is_local:
             directory_id = f"{directory.nodes.resolve()}:{directory.nodes.stat().st_ino}"
             driver = driver._replace(directory_id=directory_id, directory_time_us=directory.read_creation_time_us())

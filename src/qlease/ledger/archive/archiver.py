@@ -14,6 +14,7 @@ from typing import Final
 
 from qlease.ledger.archive import bundles
 from qlease.ledger.archive.bundles import Bundle, Manifest
+from qlease.ledger.archive.earlier_deletions import EarlierDeletions
 from qlease.ledger.archive.eraser import IDLE_S, Eraser
 from qlease.ledger.archive.ownership import Ownership, build_fenced_error
 from qlease.ledger.archive.periods import PENDING_KEY, Erasure, PendingBundle, Period
@@ -75,9 +76,11 @@ class Archiver:
         self._ownership = ownership
         self._writer = ArchiveWriter(access, reader.rows, ownership)
         self._eraser = eraser = Eraser(self._writer, state, deleter)
+        self._deletions = EarlierDeletions(access, state, deleter, ownership)
         self._scan: TombstoneScan | None = None
         self._moved_ns: int | None = None
         steps = (
+            self._deletions.delete_programs,
             self._move_programs,
             self._move_tombstones,
             eraser.expire_programs,
@@ -137,6 +140,7 @@ class Archiver:
         slack_s = compute_slack_s(policy.after_s)
         if policy.url is None or (self._moved_ns is not None and now_ns - self._moved_ns < slack_s * SECOND):
             return IDLE_S
+        await self._deletions.read_store(policy.url)
         before_us = self._deleter.compute_time_before(policy.after_s)
         rows = self._state.records.scan("program/", None, before_us, MAX_BUNDLE_PROGRAMS, oldest_first=True)
         groups: dict[int, dict[str, int]] = {}
@@ -144,14 +148,14 @@ class Archiver:
         for _, submitted_us, value in rows:
             await self._runner.share_loop()
             number, program = self._choose_period(submitted_us).number, decode_program(value)
-            if byte_counts[number] < BUNDLE_BYTES:
+            if byte_counts[number] < BUNDLE_BYTES and program.status.id not in self._deletions.pending_ids:
                 byte_counts[number] += program.stored_bytes
                 groups.setdefault(number, {})[program.status.id] = submitted_us
         for programs in groups.values():
             await self._add_bundle(PendingBundle(policy.url, self._draw_prefix(), programs))
         has_more = len(rows) == MAX_BUNDLE_PROGRAMS or sum(map(len, groups.values())) < len(rows)
         self._moved_ns = None if has_more or not rows else now_ns
-        return 0 if has_more else IDLE_S
+        return 0 if has_more and groups else IDLE_S
 
     async def _move_tombstones(self) -> float:
         """Move the ledger's tombstones to a bundle, and have the record store purge them and its own."""

@@ -53,7 +53,9 @@ class Ownership:
         if self.lineage.instance_ids[-1:] != [self.instance.id]:
             earlier_ids = [item for item in self.lineage.instance_ids if item != self.instance.id]
             instance_ids = [*earlier_ids, self.instance.id]
-            await self._commit_lineage(instance_ids=instance_ids, recount_groups=self._list_groups())
+            await self._commit_lineage(
+                instance_ids=instance_ids, recount_groups=self._list_groups(), copy_time_us=self.instance.copy_time_us
+            )
 
     async def accept_store(self, url: str) -> None:
         """Give the store at `url` its identity."""

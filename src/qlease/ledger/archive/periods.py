@@ -61,6 +61,7 @@ class Lineage(msgspec.Struct, frozen=True):
 
     Only `founder_id` claims the bundles of 0.7.0 without an admin's request. The stores at `urls` have had an identity.
     `foreign_origins` had another owner at their last check. The user rows of `recount_groups` may count too much.
+    `copy_time_us` is the Unix time at which a leader in a copied directory last began an instance, or 0.
     """
 
     cluster_id: str
@@ -69,6 +70,7 @@ class Lineage(msgspec.Struct, frozen=True):
     urls: list[str] = []
     foreign_origins: list[Origin] = []
     recount_groups: list[int] = []
+    copy_time_us: int = 0
 
     def list_deleters(self, registry: Registry, creator: str, instance_id: str) -> set[str]:
         """Return the instances whose deletion markers apply to `instance_id`, whose own deletions are in its rows."""

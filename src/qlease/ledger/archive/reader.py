@@ -108,10 +108,13 @@ class ArchiveReader:
     def store_marker(self, program: ArchivedProgram) -> None:
         """Return once the store has a marker for the deletion of `program`. Like a read, this may need a fetch."""
         assert self._get_instance is not None
-        bundle, program_id, instance_id = program.bundle, program.status.id, self._get_instance().id
+        bundle, program_id, instance = program.bundle, program.status.id, self._get_instance()
 
         def put_marker() -> Fetched:
-            bundles.put_marker(self._open_store(bundle.url), bundle, instance_id, program_id)
+            bundles.put_marker(store := self._open_store(bundle.url), bundle, instance.id, program_id)
+            registry.put_deletion(
+                store, instance.cluster_id, instance.id, program_id, round(program.status.submitted_at * 1e6)
+            )
             return Fetched(key, None, _ITEM_BYTES)
 
         self._load_value(key := (bundle.prefix, program_id), put_marker)

@@ -21,12 +21,14 @@ class Instance(NamedTuple):
     """`cluster_id` is equal in all copies of a cluster. If `is_restored`, its history began from another's data.
 
     `directory_time_us` is the Unix time since which its data directory has certainly existed.
+    `copy_time_us` is as in `Lineage`.
     """
 
     cluster_id: str
     id: str
     is_restored: bool
     directory_time_us: int
+    copy_time_us: int = 0
 
 
 class Claim(NamedTuple):
@@ -85,6 +87,17 @@ def put_claim(store: ObjectStore, cluster_id: str, creator: str, claim: Claim) -
     store.put_object(f"{_get_directory(cluster_id)}/{creator}.{claim.number}.{claim.instance_id}{_CLAIM_SUFFIX}", b"")
 
 
+def put_deletion(store: ObjectStore, cluster_id: str, instance_id: str, program_id: str, submitted_us: int) -> None:
+    """Record a user's deletion of an archived program for ever, where a backup without its bundle can find it."""
+    store.put_object(f"{_get_deletion_directory(cluster_id, instance_id)}/{program_id}.{submitted_us}", b"")
+
+
+def list_deletions(store: ObjectStore, cluster_id: str, instance_id: str) -> dict[str, int]:
+    """Return the submission times by program ID. A restored cluster may have another program with the same ID."""
+    names = (name.partition(".") for name in store.list_objects(_get_deletion_directory(cluster_id, instance_id)))
+    return {program_id: int(time) for program_id, _, time in names if time.isascii() and time.isdecimal()}
+
+
 def build_identity_error(url: str, cluster_id: str) -> StoreUnavailableError:
     return build_unavailable_error(
         url,
@@ -95,3 +108,8 @@ def build_identity_error(url: str, cluster_id: str) -> StoreUnavailableError:
 
 def _get_directory(cluster_id: str) -> str:
     return f"clusters/{cluster_id}"
+
+
+def _get_deletion_directory(cluster_id: str, instance_id: str) -> str:
+    """It is outside the cluster's directory, because an S3 listing is recursive."""
+    return f"{_get_directory(cluster_id)}-deletions/{instance_id}"

@@ -39,7 +39,8 @@ class ArchiveDriver(NamedTuple):
     """The I/O that a process gives to the archive. `executor` must run its jobs concurrently.
 
     All copies of a cluster have its `cluster_id`. `directory_id` differs in a copy of the data directory, and is equal
-    for all replicas of a shard. `directory_time_us` is as in `Instance`.
+    for all replicas of a shard. `directory_time_us` is as in `Instance`. `copied_us` is the Unix time at which this
+    replica last found that its directory was copied or its machine cloned, or 0.
     """
 
     open_store: StoreOpener
@@ -47,6 +48,7 @@ class ArchiveDriver(NamedTuple):
     cluster_id: str = ""
     directory_id: str = ""
     directory_time_us: int = 0
+    copied_us: int = 0
 
 
 def build_thread_executor(call_soon_threadsafe: Callable[[Callback], object]) -> Executor:
@@ -91,17 +93,24 @@ class ArchiveService:
         self._fetcher = Fetcher(self.reader, self._submit_job)
         self._replica = replica
         self._state = state
+        self._copy_time_us = 0
 
     def start_term(self) -> "ArchiveLeader":
+        lineage = self.reader.rows.find_lineage() if self._state.record.archive_revision else None
+        self._copy_time_us = 0 if lineage is None else lineage.copy_time_us
+        if self.driver.copied_us > self._copy_time_us:
+            # The other replicas of a copy have started by now, so none of them begins yet another instance.
+            self._copy_time_us = max(self.driver.copied_us, self._replica.environment.read_wall_clock() // 1000)
         access = StoreAccess(TaskRunner(self._replica), self._open_store, self._submit_job, self.verifier)
         return ArchiveLeader(access, self._state, self.reader, self._fetcher, self._build_instance())
 
     def _build_instance(self) -> Instance:
         superblock, driver = self._replica.storage.superblock, self.driver
         group = get_group_name(self._replica.name)
-        instance_id = derive_instance_id(group, superblock.history_id, driver.cluster_id, driver.directory_id)
-        is_restored = bool(superblock.restored_member_ids or superblock.first_log_index)
-        return Instance(driver.cluster_id, instance_id, is_restored, driver.directory_time_us)
+        directory_id = driver.directory_id + (f"@{self._copy_time_us}" if self._copy_time_us else "")
+        instance_id = derive_instance_id(group, superblock.history_id, driver.cluster_id, directory_id)
+        is_restored = bool(superblock.restored_member_ids or superblock.first_log_index or self._copy_time_us)
+        return Instance(driver.cluster_id, instance_id, is_restored, driver.directory_time_us, self._copy_time_us)
 
     def _open_store(self, url: str) -> ObjectStore:
         return self.driver.open_store(url)

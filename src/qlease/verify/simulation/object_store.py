@@ -28,7 +28,7 @@ class SimulatedObjectStore:
         self.is_read_only = False
         self.unreachable_nodes: set[str] = set()
         # A test changes these where a real cluster would run from a copy of its data directory.
-        self.directory_id, self.directory_time_us = "", 0
+        self.directory_id, self.directory_time_us, self.copied_us = "", 0, 0
         self.random = Random(f"{simulator.seed}/object-store")
         self.simulator = simulator
         self.visible_times_ns: dict[str, int] = {}
@@ -45,6 +45,7 @@ class SimulatedObjectStore:
             _CLUSTER_ID,
             self.directory_id,
             self.directory_time_us,
+            self.copied_us,
         )
 
     def put_identity(self, url: str) -> None:
