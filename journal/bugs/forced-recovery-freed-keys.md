@@ -9,8 +9,8 @@
 **Fix.** A salvage stores the hashes that no intact segment explains, with their database's salt, in one permanent row. The row is replicated, unlike a bucket. For an ID without any record,
 a shard's leader checks those hashes, and answers as for a program that was lost in a forced recovery. With 140 lost hashes, one new key in 30 million is refused by mistake, with the advice to use another.
 
-**What no byte shows.** The key of a program whose entries and rows are all lost, and a tombstone whose bucket is destroyed with its segment. The salt is read through SQLite, so a database that it cannot open
-keeps no hashes either; scanning the pages for the salt would close that case.
+**What no byte shows.** The key of a program whose entries and rows are all lost, and a tombstone whose bucket is destroyed with its segment. The surviving bytes are then those of a shard that never
+saw the key, which must accept it. A database that SQLite could not open kept no hashes either, until the salvage scanned its pages for the salt.
 
 **Cost.** One more pass over a damaged database in a salvage, and one query when a replica first leads. Release 0.7.0 stores the row and ignores it.
 

@@ -16,12 +16,14 @@ from qlease.protocol.program_codec import encode_program
 from qlease.storage.encoding import Position, Snapshot, StorageError, encode_snapshot
 from qlease.storage.log_reader import SNAPSHOT_FILE, list_segments
 from qlease.storage.memory_storage import MemoryDisk, MemoryStorage
-from qlease.storage.quarantine import quarantine_files
+from qlease.storage.quarantine import find_free_prefix, quarantine_files
+from qlease.storage.records.database import RECORDS_FILE
 from qlease.storage.records.table import RecordTable
 from qlease.storage.salvage import iterate_kept_commands
 from qlease.storage.superblock import StartAction
 from qlease.verify.audit.replica_reader import export_simulated_replica
 from tests.archive import harness as archive_harness
+from tests.expected_failures import expect_failure
 from tests.raft.disks import change_superblock
 from tests.verify.harness import create_cluster, submit_mirror_program
 
@@ -213,7 +215,8 @@ def test_row_of_a_finished_program_ends_with_its_time_in_memory(cluster, is_dele
     assert f"finished/{job.id}" not in list_keys(cluster)
 
 
-def test_key_of_a_deleted_program_stays_used_if_its_segment_is_corrupt_on_every_replica(cluster):
+@pytest.mark.parametrize("has_header", [True, False])
+def test_key_of_a_deleted_program_stays_used_if_its_segment_is_corrupt_on_every_replica(cluster, has_header):
     deleted, kept = close_programs(cluster, 2)
     call_shard(cluster, api.DeleteProgram(deleted.id, None))
     list_keys(cluster)
@@ -222,7 +225,12 @@ def test_key_of_a_deleted_program_stays_used_if_its_segment_is_corrupt_on_every_
         disk.database.execute("UPDATE records SET owner = x'00' WHERE key GLOB '#s*'")
     disk.database.execute("VACUUM")
     disk.files = {}
-    change_superblock(disk, has_corrupt_records=True, start_action=StartAction.SALVAGE)
+    if not has_header:
+        disk.files[find_free_prefix(disk, [RECORDS_FILE]) + RECORDS_FILE] = (
+            bytearray(100) + disk.database.serialize()[100:]
+        )
+        disk.database = sqlite3.connect(":memory:")
+    change_superblock(disk, has_corrupt_records=has_header, start_action=StartAction.SALVAGE)
     rows = list(MemoryStorage([].append, disk).records.reader.iterate_rows())
     assert not any(deleted.id in row.key for row in rows)
     salvage_shard(cluster, rows)
@@ -230,6 +238,14 @@ def test_key_of_a_deleted_program_stays_used_if_its_segment_is_corrupt_on_every_
         resubmit_program(cluster, deleted, b"digest")
     (job,) = close_programs(cluster, 1)
     assert [status.id for status in list_statuses(cluster)] == [job.id, kept.id]
+
+
+@expect_failure("no byte of the program survives", "assert is_key_used")
+def test_key_stays_used_if_all_rows_and_entries_of_its_program_are_lost(cluster):
+    lost, _ = close_programs(cluster, 2)
+    salvage_shard(cluster, [row for row in read_rows(cluster) if lost.id not in row.key + row.owner])
+    is_key_used = lost.id in [status.id for status in list_statuses(cluster)]
+    assert is_key_used or call_shard(cluster, api.HasTombstone(lost.id), bool)
 
 
 @pytest.mark.parametrize("damage_rows", [corrupt_rows, remove_rows])

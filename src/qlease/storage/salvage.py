@@ -5,7 +5,7 @@ import io
 import itertools
 import logging
 from collections.abc import Callable, Collection, Iterator
-from typing import Final
+from typing import BinaryIO, Final
 
 from qlease.protocol.copies import NO_ENTRY, UNKNOWN_END
 from qlease.storage.detached_log import DETACHED_PREFIX
@@ -21,10 +21,10 @@ from qlease.storage.quarantine import (
 )
 from qlease.storage.records.database import RECORDS_FILE, WAL_SUFFIX, RecordDatabase
 from qlease.storage.records.lost_tombstones import build_lost_hashes_row, encode_lost_hashes
-from qlease.storage.records.page_scan import scan_rows
+from qlease.storage.records.page_scan import find_salt, scan_rows
 from qlease.storage.records.rows import Row
 from qlease.storage.records.table import RecordTable
-from qlease.storage.records.table_format import is_corruption, read_state
+from qlease.storage.records.table_format import is_corruption
 from qlease.storage.records.tombstones import replace_pages, select_latest_rows
 from qlease.storage.startup import FileSurvey, survey_files, write_segment
 from qlease.storage.superblock import Status, Superblock, SuperblockFile
@@ -132,21 +132,29 @@ def _import_quarantined_rows(files: FileSystem, database: RecordDatabase) -> int
     return complete_index
 
 
-def _scan_database(database: RecordDatabase, name: str, existing_names: Collection[str]) -> Iterator[Row]:
+@contextlib.contextmanager
+def _open_files(database: RecordDatabase, name: str, existing_names: Collection[str]) -> Iterator[list[BinaryIO]]:
+    """Yield a quarantined database and its write-ahead log."""
     with contextlib.ExitStack() as cleanup:
-        main_file, wal_file = (
+        yield [
             cleanup.enter_context(database.open_quarantined(item)) if item in existing_names else io.BytesIO()
             for item in (name, name + WAL_SUFFIX)
-        )
-        yield from scan_rows(main_file, wal_file)
+        ]
+
+
+def _scan_database(database: RecordDatabase, name: str, existing_names: Collection[str]) -> Iterator[Row]:
+    with _open_files(database, name, existing_names) as files:
+        yield from scan_rows(*files)
 
 
 def _keep_lost_hashes(files: FileSystem, database: RecordDatabase) -> None:
-    """Store the hashes of the tombstones in each corrupt segment, if the salt of its database is readable."""
+    """Store the hashes of the tombstones in each corrupt segment, if a page with the salt of its database is intact."""
     names = list_quarantined_files(files, RECORDS_FILE)
     for name in (name for name in names if names[name] == RECORDS_FILE):
-        with _suppress_corruption(), contextlib.closing(database.connect_quarantined(name)) as connection:
-            if value := encode_lost_hashes(_scan_database(database, name, names), read_state(connection).salt):
+        with _open_files(database, name, names) as database_files:
+            salt = find_salt(*database_files)
+        with _suppress_corruption():
+            if salt is not None and (value := encode_lost_hashes(_scan_database(database, name, names), salt)):
                 database.writer.write_rows([build_lost_hashes_row(value, database.writer.get_max_version())])
 
 

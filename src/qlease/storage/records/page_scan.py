@@ -5,6 +5,7 @@ row counts only if its own checksum holds. Outdated pages yield earlier versions
 """
 
 import contextlib
+import itertools
 import os
 import struct
 from collections import defaultdict
@@ -14,14 +15,16 @@ from typing import BinaryIO, Final
 
 import msgspec
 
+from qlease.storage.encoding import CorruptionError
 from qlease.storage.records.rows import Row
-from qlease.storage.records.table_format import convert_row
+from qlease.storage.records.table_format import convert_row, decode_state, has_state_header
 
 # SQLite's default, which no release has changed.
 _PAGE_BYTES: Final = 4096
 _TABLE_LEAF_TYPE: Final = b"\x0d"
 _MAX_LOCAL_BYTES: Final = _PAGE_BYTES - 35
 _MIN_LOCAL_BYTES: Final = (_PAGE_BYTES - 12) * 32 // 255 - 23
+_MAX_COLUMN_COUNT: Final = 7
 WAL_HEADER_BYTES: Final = 32
 # The page number, and the salt that identifies one pass over the write-ahead log.
 _FRAME_HEADER: Final = struct.Struct(">I4x8s8x")
@@ -33,6 +36,25 @@ PageReader = Callable[[int], bytes]
 
 def scan_rows(database: BinaryIO, wal: BinaryIO) -> Iterator[Row]:
     """Yield each intact row and local page of the files `database` and `wal`, in no order."""
+    for columns in _scan_cells(database, wal):
+        with contextlib.suppress(ValueError, msgspec.ValidationError):
+            key, owner, order, version, checksum, _, value = columns
+            if (row := convert_row((key, owner, order, version, checksum, value))).is_intact():
+                yield row
+
+
+def find_salt(database: BinaryIO, wal: BinaryIO) -> bytes | None:
+    """Return `TableState.salt` from any intact copy of the state, even if SQLite cannot open `database`."""
+    for columns in _scan_cells(database, wal):
+        if len(columns) <= 2 and (content := next(filter(has_state_header, columns), None)):
+            with contextlib.suppress(CorruptionError, msgspec.DecodeError):
+                if (state := decode_state(content)) is not None:
+                    return state.salt
+    return None
+
+
+def _scan_cells(database: BinaryIO, wal: BinaryIO) -> Iterator[list[object]]:
+    """Yield the columns of each cell of any table."""
 
     def read_page(wal_offsets: dict[int, int], number: int) -> bytes:
         if number in wal_offsets:
@@ -59,18 +81,16 @@ def _read_range(file: BinaryIO, offset: int, size: int) -> bytes:
     return b""
 
 
-def _scan_page(read_page: PageReader, number: int) -> Iterator[Row]:
+def _scan_page(read_page: PageReader, number: int) -> Iterator[list[object]]:
     if not (page := read_page(number)).startswith(_TABLE_LEAF_TYPE):
         return
     for index in range(min(int.from_bytes(page[3:5]), _PAGE_BYTES // 2)):
         try:
             payload = _read_payload(read_page, page, int.from_bytes(page[8 + 2 * index : 10 + 2 * index]))
-            key, owner, order, version, checksum, _, value = _decode_columns(payload)
-            row = convert_row((key, owner, order, version, checksum, value))
-        except (IndexError, ValueError, msgspec.ValidationError):
+            columns = list(itertools.islice(_decode_columns(payload), _MAX_COLUMN_COUNT + 1))
+        except (IndexError, ValueError):
             continue
-        if row.is_intact():
-            yield row
+        yield columns
 
 
 def _read_payload(read_page: PageReader, page: bytes, offset: int) -> bytes:

@@ -136,11 +136,22 @@ def list_columns(row: Row) -> tuple[object, ...]:
 
 def read_state(connection: sqlite3.Connection) -> TableState:
     rows = connection.execute("SELECT state FROM coverage").fetchall()
-    if len(rows) == 1 and isinstance(content := rows[0][0], bytes):
+    if len(rows) == 1 and (state := decode_state(rows[0][0])) is not None:
+        return state
+    raise CorruptionError("its coverage fails its checksum")
+
+
+def decode_state(content: object) -> TableState | None:
+    """`content` is the column `coverage.state`."""
+    if isinstance(content, bytes):
         version = 2 if content.startswith(_FORMAT_2_STATE_HEADER) else FORMAT_VERSION
         for payload, _ in iterate_frames(content, "the record database", version):
             return msgspec.msgpack.decode(payload, type=TableState)
-    raise CorruptionError("its coverage fails its checksum")
+    return None
+
+
+def has_state_header(content: object) -> bool:
+    return isinstance(content, bytes) and content.startswith((_STATE_HEADER, _FORMAT_2_STATE_HEADER))
 
 
 def write_state(connection: sqlite3.Connection, state: TableState) -> None:
