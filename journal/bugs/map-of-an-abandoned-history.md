@@ -25,3 +25,11 @@ Forced recovery hands the catalog its map explicitly. [The design](../map-author
 ## Cost
 
 A changed cluster commits one more map after a restore, a forced recovery or the upgrade. A host with a cached map starts up to 1 s later if the catalog has no leader.
+
+## A returning host that runs 0.7.0
+
+Its probes look like those of a leader of 0.7.0, so every node took its map for about a second. A node whose last leader marked its probes now asks the catalog first, and takes such a map only after a second without a marked answer.
+That delays a change by a second if it directly follows the election of a leader of 0.7.0.
+
+Nodes of 0.7.0 still take the map, and so does any node while no leader of a later release answers: nothing in the probe tells the two senders apart.
+The tests are the two that begin with `test_node_takes_no_map`.

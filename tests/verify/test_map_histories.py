@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.assignment import assign_devices
-from qlease.protocol.cluster_map import encode_map
+from qlease.protocol.cluster_map import MapProbe, encode_map
 from qlease.protocol.node import Kind, encode_payload
 from qlease.protocol.versions import MAX_PROTOCOL_VERSION, MIN_PROTOCOL_VERSION
 from qlease.verify.simulated_cluster import SimulatedCluster
@@ -17,6 +17,7 @@ from qlease.verify.simulation.deployment import SimulatedDeployment
 from qlease.verify.simulation.faults import FaultInjector
 from qlease.verify.simulation.restores import AbandonedHistory, SimulatedRestore
 from qlease.verify.simulation.scenario import FIRST_RESTORE_SEED, run_seed
+from tests.expected_failures import expect_failure
 from tests.verify.harness import assert_no_violation, create_cluster, submit_mirror_program
 
 TIMEOUT_NS = 30 * SECOND
@@ -115,6 +116,30 @@ def test_catalog_takes_no_map_from_a_node_of_release_0_7_0():
     cluster.simulator.hosts["worker-0"].process.node.send(cluster.find_leader(cluster.groups[0]), payload)
     restored.assert_every_node_has(layout)
     assert cluster.cluster_map.version > stale_map.version
+
+
+def send_map_of_release_0_7_0(restored, duration_s):
+    """Send the abandoned map to a relay as a catalog replica of release 0.7.0 does. Return its maps meanwhile."""
+    cluster, stale_map, relay_counts = restored.cluster, replace(restored.abandoned_map, history_id=0), set()
+    payload = encode_payload(Kind.MAP, MapProbe(stale_map.version, encode_map(stale_map)))
+    for _ in range(10 * duration_s):
+        cluster.simulator.hosts["worker-0"].process.node.send("relay-0-c0", payload)
+        cluster.simulator.run_for(SECOND // 10)
+        relay_counts.add(cluster.cached_maps.get("relay-0-c0", cluster.cluster_map).layout.relay_count)
+    return relay_counts
+
+
+def test_node_takes_no_map_of_release_0_7_0_while_a_later_release_leads():
+    restored = RestoredDeployment({"relay_count": 2}, protocol_version=MIN_PROTOCOL_VERSION)
+    assert send_map_of_release_0_7_0(restored, 3) == {1}
+
+
+@expect_failure("a replica of release 0.7.0 sends the same probe whether or not it leads", "== {1}")
+def test_node_takes_no_map_of_an_abandoned_history_while_the_catalog_is_silent():
+    restored = RestoredDeployment({"relay_count": 2}, protocol_version=MIN_PROTOCOL_VERSION)
+    for name in restored.cluster.groups[0]:
+        restored.cluster.crash_node(name)
+    assert send_map_of_release_0_7_0(restored, 3) == {1}
 
 
 def test_shard_is_added_again_although_its_hosts_have_marked_the_abandoned_one():

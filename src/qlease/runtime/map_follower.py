@@ -13,6 +13,7 @@ from qlease.protocol.quorum import MembershipStatus
 from qlease.protocol.versions import MAX_PROTOCOL_VERSION, check_protocol_version
 
 _REQUEST_INTERVAL_NS: Final = 100 * MILLISECOND
+_LEADER_TIMEOUT_NS: Final = 1000 * MILLISECOND
 
 _decoder: msgspec.msgpack.Decoder[MapProbe | MapStatus] = msgspec.msgpack.Decoder(MapProbe | MapStatus)
 
@@ -38,6 +39,9 @@ class MapFollower:
         self.restart_with_map: Callable[[ClusterMap], None] = self.adopt_map
         self._environment = environment
         self._next_request_ns = environment.read_clock()
+        # Whether the last leader marked its probes, and since when it has not answered a request for another.
+        self._has_marking_leader = False
+        self._leader_asked_ns: int | None = None
         self._subscribers: list[Callable[[ClusterMap], None]] = []
         self._confirmed_subscribers: list[Callable[[ClusterMap], None]] = []
 
@@ -74,11 +78,7 @@ class MapFollower:
         """Return whether `current` is of the present history. If that is not known, ask the catalog for a probe."""
         if self.is_confirmed or not self.current.version:
             return True
-        if (now_ns := self._environment.read_clock()) >= self._next_request_ns:
-            self._next_request_ns = now_ns + _REQUEST_INTERVAL_NS
-            payload = encode_payload(Kind.MAP, MapStatus(UNKNOWN_VERSION, MAX_PROTOCOL_VERSION))
-            for name in self.current.layout.list_catalog_replicas():
-                self._environment.send(name, payload)
+        self._request_probe()
         return False
 
     def confirm_map(self) -> None:
@@ -96,8 +96,7 @@ class MapFollower:
         if isinstance(message, MapStatus):
             self.handle_status(sender, message)
             return
-        # A leader of release 0.7.0 does not mark its probes.
-        is_authoritative = message.is_authoritative or message.history_id is None
+        is_authoritative = self._check_authority(message)
         if message.encoded_map is not None and not self._has_map_of(message):
             self.offer_map(decode_map(message.encoded_map), is_authoritative)
         if is_authoritative and self._has_map_of(message):
@@ -110,6 +109,25 @@ class MapFollower:
         )
         status = MapStatus(version, MAX_PROTOCOL_VERSION, self.is_committed(), membership, history_id, lacks_policy)
         self._environment.send(sender, encode_payload(Kind.MAP, status))
+
+    def _check_authority(self, probe: MapProbe) -> bool:
+        """Release 0.7.0 marks no probe, even as the leader. Its map counts unless a leader that does still answers."""
+        if probe.is_authoritative or (probe.history_id is None and self._has_map_of(probe)):
+            self._has_marking_leader, self._leader_asked_ns = probe.is_authoritative, None
+            return True
+        if probe.history_id is not None or not self._has_marking_leader:
+            return probe.history_id is None
+        now_ns = self._environment.read_clock()
+        self._leader_asked_ns = now_ns if self._leader_asked_ns is None else self._leader_asked_ns
+        self._request_probe()
+        return now_ns - self._leader_asked_ns > _LEADER_TIMEOUT_NS
+
+    def _request_probe(self) -> None:
+        if (now_ns := self._environment.read_clock()) >= self._next_request_ns:
+            self._next_request_ns = now_ns + _REQUEST_INTERVAL_NS
+            payload = encode_payload(Kind.MAP, MapStatus(UNKNOWN_VERSION, MAX_PROTOCOL_VERSION))
+            for name in self.current.layout.list_catalog_replicas():
+                self._environment.send(name, payload)
 
     def _has_map_of(self, probe: MapProbe) -> bool:
         return probe.version == self.current.version and probe.history_id in (None, self.current.history_id)
