@@ -10,3 +10,13 @@ Sending the version with every read would have changed each read request, and wo
 Cost: while the catalog and a shard are both silent, a request waits up to 0.5 s for that shard.
 
 Test: `test_gateway_that_is_cut_off_from_the_catalog_learns_of_a_revocation_from_the_shards`.
+
+## Without any shard
+
+A gateway that reached neither the catalog nor a shard still trusted its copy for 30 s. It now needs an answer of one shard from the last second, and otherwise answers 503. Every shard has an acknowledged revocation,
+so the first answer suffices, which also ends the wait for a silent shard. Later answers still count.
+
+Cost: while a gateway reaches no group, requests that need none, such as `/v1/me`, get 503 after 1 s instead of 30 s.
+Open: a revocation that got 503 is missed by a gateway that reaches only the shard which lacks it.
+
+Tests: `test_isolated_gateway_refuses_a_revoked_token_after_the_refresh_interval` and `test_read_does_not_wait_for_an_unrelated_shard_while_the_catalog_is_down`.

@@ -11,7 +11,7 @@ On real processes, the delayed program committed nothing until the other had com
 
 **Cost.** After an election, a quota that was lowered also applies to the programs that already waited.
 
-**Open.** The program is still accepted, so the user has more unfinished programs than the quota. One with a deadline does not wait.
-Refusing it needs a fence that the shard commits before an admission lapses, which would also leave a slow batch incomplete.
+**Refusing it.** From protocol version 10 on, the admission of a user with that quota lapses only once the shard has committed a `RefuseProgram` for its ID. The delayed creation then gets 503, and its retry is admitted anew.
+A retry of a batch acknowledges its members' refusals. A submission takes no further round trip, and the gate above remains for version 9. A deadline in the creation would have needed a common clock.
 
-**Tests.** `test_delayed_creation_*` in `tests/catalog/test_admissions.py`.
+**Tests.** `test_delayed_creation_*` and `test_admission_under_a_quota_lapses_only_after_its_shard_rejects_the_creation` in `tests/catalog/test_admissions.py`.

@@ -1,26 +1,21 @@
 """Storage quotas, through the production path of a gateway."""
 
-import asyncio
-import contextlib
-from types import NoneType, SimpleNamespace
+from types import NoneType
 
 import pytest
-from msgspec.structs import replace
 
-from qlease.gateway.backend import Backend
-from qlease.gateway.submission.storage_quotas import StorageQuotas
 from qlease.model.errors import OverloadedError
 from qlease.model.program import Submission
 from qlease.model.time_units import SECOND
 from qlease.protocol import ledger_api as api
 from qlease.protocol.catalog_api import UpdateUser, User
+from qlease.protocol.storage_reservations import OtherReservations, StorageReservations
 from qlease.protocol.storage_usage import PROGRAM_ROW_BYTES, StorageUsage, estimate_disk_bytes
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.gateway import SimulatedGateway
 from tests.archive import harness
 from tests.cluster.harness import CIRCUIT
 from tests.expected_failures import expect_failure
-from tests.scheduler.demands import build_demand
 from tests.verify.harness import build_line_testbed
 
 MIB = 1 << 20
@@ -99,29 +94,41 @@ def test_usage_is_the_size_of_the_rows_and_returns_to_zero(cluster):
     assert sum_usage(cluster) == 0
 
 
-@expect_failure("no gateway knows the submissions that are under way at the others", "accepted_count == 1")
-def test_simultaneous_submissions_at_two_gateways_stay_within_the_quota():
-    async def report_no_usage(*arguments):
-        return {}
-
-    async def count_accepted():
-        layout, count = build_layout(build_line_testbed(2), gateway_count=2), 0
-        demand = replace(build_demand(remote_count=1), output_bytes=3 * MIB // 4)
-        compiled = SimpleNamespace(demand=demand, program=SimpleNamespace(select_section=lambda index: []))
-        async with contextlib.AsyncExitStack() as submissions:
-            for _ in range(2):
-                quotas = StorageQuotas(Backend(layout, SimpleNamespace(call=report_no_usage), 10))
-                with contextlib.suppress(OverloadedError):
-                    reservation = quotas.reserve_storage(User("alice", max_stored_mib=1), [compiled])
-                    await submissions.enter_async_context(reservation)
-                    count += 1
-        return count
-
-    accepted_count = asyncio.run(count_accepted())
-    assert accepted_count == 1
+def test_simultaneous_submissions_at_two_gateways_stay_within_the_quota(cluster):
+    """Each program reserves 0.7 MiB, and runs for longer than any compilation."""
+    source = 'OPENQASM 3; include "stdgates.inc"; qubit[500] q; delay[5s] q[0]; h q; bit[500] c = measure q;'
+    jobs = [cluster.submit(Submission(source, shots=1500, ideal=True)) for _ in range(6)]
+    assert cluster.run_until_done()
+    assert sum(job.status is not None for job in jobs) == 1
 
 
-@expect_failure("the estimate counts neither hops nor the pairs that a cutoff discards", "<= estimated_bytes")
+def test_reservation_counts_once_whatever_the_order_of_its_requests():
+    reservations = StorageReservations(0)
+    assert reservations.reserve_bytes("alice", b"first", 5, 1) == OtherReservations(0, None)
+    assert reservations.reserve_bytes("alice", b"second", 7, 4) == OtherReservations(5, 0)
+    assert reservations.reserve_bytes("alice", b"first", 5, 4) == OtherReservations(0, 0)
+    reservations.release_bytes("alice", b"first", 5, 4)
+    reservations.reserve_bytes("alice", b"first", 5, 4)
+    assert reservations.reserve_bytes("alice", b"third", 1, 5) == OtherReservations(7, 5)
+    assert reservations.reserve_bytes("alice", b"fourth", 1, 100) == OtherReservations(0, 0)
+
+
+@expect_failure("a gateway counts nothing for a shard that it has never reached", "assert job.status is None")
+def test_quota_holds_at_a_gateway_that_has_started_while_a_shard_is_down(cluster):
+    jobs = run_programs(cluster, 2, 1900, interval_ns=5 * SECOND)
+    assert [job.status is None for job in jobs] == [False, True]
+    cluster.crash_node(cluster.groups[1 + cluster.layout.get_shard(jobs[0].id)][0])
+    for name in cluster.layout.list_gateways():
+        cluster.crash_node(name)
+        cluster.start_node(name)
+    cluster.simulator.run_for(3 * SECOND)
+    source = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[500]; creg c[500]; h q; measure q -> c;'
+    jobs = [cluster.submit(Submission(source, shots=1900, ideal=True)) for _ in range(6)]
+    cluster.simulator.run_for(20 * SECOND)
+    for job in jobs:
+        assert job.status is None
+
+
 def test_estimate_covers_the_pairs_that_a_cutoff_discards():
     cluster = SimulatedCluster(build_layout(build_line_testbed(5), coordinator_count=1))
     source = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[2];' + "cx q[0], q[1];" * 200

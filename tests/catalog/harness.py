@@ -25,6 +25,7 @@ from qlease.protocol.ledger_api import (
     PlaceProgram,
     ProgramDemand,
     ProgramProgress,
+    RefuseProgram,
     ShardStatus,
     WorkerStatus,
 )
@@ -37,7 +38,7 @@ from tests.scheduler.demands import build_demand
 
 ADMIN_TOKEN_HASH = b"admin"
 _decoder = msgspec.msgpack.Decoder(
-    GetShardStatus | GetDemand | PlaceProgram | FailProgram | GetReplicaStatus | GetWorkerStatus
+    GetShardStatus | GetDemand | PlaceProgram | FailProgram | RefuseProgram | GetReplicaStatus | GetWorkerStatus
 )
 
 
@@ -74,6 +75,9 @@ class FakeNode:
             self._polls.append(
                 (request.revision, self._environment.read_clock() + request.wait_ms * MILLISECOND, reply)
             )
+        elif isinstance(request, RefuseProgram):
+            cluster.refused_ids.add(request.program_id)
+            reply.send(None)
         elif (program := cluster.programs.get(request.program_id)) is None:
             reply.fail(NotFoundError("no such program"))
         elif isinstance(request, GetDemand):
@@ -108,6 +112,7 @@ class CatalogCluster:
         self.replicas = self.layout.list_catalog_replicas()
         self.shard_name = self.layout.list_ledger_replicas(0)[0]
         self.programs = {}
+        self.refused_ids = set()
         self.request_counts = Counter()
         self.revision = 0
         self.is_stalled = False

@@ -1,5 +1,7 @@
 """Admissions of batches, their renewal, and the queue of decisions. All times are virtual."""
 
+import contextlib
+
 import pytest
 
 from qlease.catalog.planning import decisions, scheduler
@@ -18,8 +20,8 @@ from qlease.protocol.catalog_api import (
 )
 from qlease.protocol.estimates import AdmissionEstimate
 from qlease.protocol.ledger_api import MemoryStatus, PlaceProgram
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 from tests.catalog.harness import CatalogCluster
-from tests.expected_failures import expect_failure
 from tests.scheduler.demands import build_demand
 
 MEMBER_IDS = [f"{index:024x}" for index in range(100, 106)]
@@ -146,10 +148,18 @@ def test_delayed_creation_waits_through_an_election_until_the_quota_allows_it():
     assert delayed.placement is not None
 
 
-@expect_failure("a shard stores a delayed creation whose admission has lapsed", "len(cluster.programs) == 1")
-def test_delayed_creation_is_not_queued_beyond_the_quota():
-    cluster, _, _ = create_program_beyond_quota()
-    assert len(cluster.programs) == 1
+def test_admission_under_a_quota_lapses_only_after_its_shard_rejects_the_creation():
+    cluster = CatalogCluster(protocol_version=RELEASE_0_8_VERSION)
+    cluster.call(CreateUser(User("user", max_active_programs=1), b"token"), User)
+    delayed_id = cluster.admit_program()
+    cluster.admit_program(user="admin")
+    for _ in range(60):
+        cluster.run_for(0.1)
+        with contextlib.suppress(OverloadedError):
+            cluster.admit_program()
+            break
+    assert cluster.refused_ids == {delayed_id}
+    assert cluster.get_status().running_count == 1
 
 
 def test_program_that_has_just_finished_does_not_count_toward_the_quota():

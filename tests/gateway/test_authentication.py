@@ -15,7 +15,6 @@ from qlease.protocol.catalog_api import GetCredentials, ListUnreachableShards, U
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import GetMinCredentialVersions, ListPrograms
 from qlease.protocol.tokens import hash_token
-from tests.expected_failures import expect_failure
 from tests.gateway.fakes import FakeCluster
 
 
@@ -83,7 +82,8 @@ def test_silence_of_a_shard_is_not_cached_as_the_absence_of_a_revocation():
         for request_type in (GetCredentials, GetMinCredentialVersions):
             cache.cluster.fail_requests(request_type, UnavailableError("no leader"))
         cache.cluster.min_credential_versions["alice"] = 1
-        assert await cache.authenticate_alice(2) == "alice"
+        with pytest.raises(UnavailableError, match="no leader"):
+            await cache.authenticate_alice(2)
         del cache.cluster.interceptors[GetMinCredentialVersions]
         with pytest.raises(UnavailableError, match="token or role has changed"):
             await cache.authenticate_alice(0.01)
@@ -167,7 +167,6 @@ def test_token_that_is_issued_during_a_refresh_is_accepted():
     asyncio.run(run_scenario(TokenCache()))
 
 
-@expect_failure("without the catalog, each read waits for every shard", "len(timeouts) < 20")
 def test_read_does_not_wait_for_an_unrelated_shard_while_the_catalog_is_down(gateway):
     async def get_versions(request, replicas):
         if replicas not in read_replicas:
@@ -191,7 +190,6 @@ def test_read_does_not_wait_for_an_unrelated_shard_while_the_catalog_is_down(gat
     assert len(timeouts) < 20
 
 
-@expect_failure("a gateway that reaches neither the catalog nor a shard trusts its copy for 30 s", "isinstance(outcome")
 def test_isolated_gateway_refuses_a_revoked_token_after_the_refresh_interval():
     async def run_scenario(cache):
         await cache.authenticate_alice()

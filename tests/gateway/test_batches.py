@@ -200,6 +200,12 @@ def test_long_poll_waits_for_few_programs_at_a_time(gateway, cluster, executor, 
     assert len(poll.result().json()["counts"]) == 7
 
 
+def test_retry_creates_the_programs_whose_admissions_have_lapsed(gateway, cluster):
+    submit_first_program_only(gateway)
+    cluster.refusal_times |= dict.fromkeys(MEMBER_IDS[1:], 1)
+    assert submit_batch(gateway).status_code == 201
+
+
 def test_retry_needs_memory_only_for_the_missing_programs(gateway, cluster):
     async def get_memory_limit(request, replicas):
         return 100_000

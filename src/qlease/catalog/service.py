@@ -24,7 +24,7 @@ from qlease.catalog.state.machine import SNAPSHOT_VERSION, BootstrapAdmin, Catal
 from qlease.catalog.summary import StatusBuilder
 from qlease.migrations.catalog.upgrade import UpgradeCoordinator, build_replay_response, replay_covered_log
 from qlease.model.errors import InvalidInputError, UnavailableError
-from qlease.model.time_units import MILLISECOND
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.catalog_api import (
     AdmitBatch,
     AdmitProgram,
@@ -44,7 +44,9 @@ from qlease.protocol.catalog_api import (
     GetTestbed,
     ListUnreachableShards,
     ListUsers,
+    ReleaseStorage,
     RenewAdmissions,
+    ReserveStorage,
     Retention,
     SchedulerRequest,
     SetArchivePolicy,
@@ -59,6 +61,7 @@ from qlease.protocol.layout_history import AdoptLayout, LayoutGuard, TestbedVers
 from qlease.protocol.ledger_api import GetWorkerStatus
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.ordering import GetChangeCount
+from qlease.protocol.storage_reservations import StorageReservations
 from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.raft.service import GetReplicaStatus, ReplicatedService
 from qlease.runtime.map_follower import MapFollower
@@ -90,6 +93,8 @@ _Request = (
     | SyncRegion
     | RenewAdmissions
     | GetMemoryLimit
+    | ReserveStorage
+    | ReleaseStorage
     | SetDrained
     | SetRetentionPeriod
     | GetRetention
@@ -140,6 +145,7 @@ class CatalogService(ReplicatedService):
         self._refusal_log = RefusalLog()
         self._hints, self._hints_expiry_ns = LeaderHints(), 0
         self._hint_count = 0
+        self._storage_reservations = StorageReservations(environment.read_clock() / SECOND)
         # The driver sets this. For the given time before a deadline, it then lets no message wake the process.
         self.set_coalescing: Callable[[int], None] | None = None
         replicas, preferred_leader = _choose_members(layout)
@@ -191,6 +197,7 @@ class CatalogService(ReplicatedService):
     def handle_leadership_change(self, is_leader: bool) -> None:
         self._layout_guard.check_history(self.state.layouts)
         self._leader = self._upgrade = None
+        self._storage_reservations = StorageReservations(self._read_clock_s())
         if is_leader and ADMIN_NAME in self.state.users and self.state.replay is not None:
             self._upgrade = UpgradeCoordinator(self.replica, self.state)
         elif is_leader:
@@ -289,6 +296,13 @@ class CatalogService(ReplicatedService):
                 leader.directory.handle_sync(request, reply) if leader.directory else reply.send(None)
             case GetMemoryLimit():
                 reply.send(sum_user_limits([shard.status.memory if shard.status else None for shard in leader.shards]))
+            case ReserveStorage(user, reservation_id, byte_count):
+                reply.send(
+                    self._storage_reservations.reserve_bytes(user, reservation_id, byte_count, self._read_clock_s())
+                )
+            case ReleaseStorage(user, reservation_id, stored_bytes):
+                self._storage_reservations.release_bytes(user, reservation_id, stored_bytes, self._read_clock_s())
+                reply.send(None)
             case RenewAdmissions(program_ids):
                 leader.renew_admissions(program_ids)
                 reply.send(None)
@@ -300,6 +314,9 @@ class CatalogService(ReplicatedService):
                         leader, self.map_controller.build_progress(), known_devices_version
                     )
                 )
+
+    def _read_clock_s(self) -> float:
+        return self.environment.read_clock() / SECOND
 
     def _handle_peer_message(self, sender: str, message: Message) -> None:
         match message:

@@ -2,6 +2,7 @@
 
 import functools
 import gc
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -22,11 +23,13 @@ from qlease.compiler.submission import decode_submission, validate_submission
 from qlease.model.batch import MAX_PROGRAMS
 from qlease.model.circuit import Circuit, Gate, Points, view_int32
 from qlease.model.errors import InvalidInputError, LimitExceededError, ProgramRefusedError, QleaseError, build_error
-from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Submission
+from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Demand, Submission
 from qlease.model.purification import extract_pair_noise
+from qlease.model.repetition import extract_repetition
 from qlease.model.testbed import Testbed, TestbedSpec, build_program_testbed
 from qlease.model.testbed_file import check_coherence_times
 from qlease.protocol.program_codec import encode_program
+from qlease.protocol.storage_usage import DISK_BYTES_PER_DISCARDED_PAIR
 from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.sampler.planning.forecast import forecast_job
 from qlease.sampler.planning.plan import (
@@ -243,6 +246,18 @@ def _has_record(circuit: Circuit) -> bool:
     return bool(has_measurement or has_herald or circuit.computed_bits or compute_parity_bytes(circuit, 1))
 
 
+def _estimate_discarded_bytes(demand: Demand, target: _Target) -> int:
+    """Return what the ledger stores for the pairs that a cutoff or a minimum fidelity makes `demand` discard."""
+    if not demand.edges or not (demand.options.cutoff_ms or demand.options.min_pair_fidelity):
+        return 0
+    # The planner needs SciPy, which takes a quarter of a second to import.
+    from qlease.compiler.idle_planner import get_idle_planner
+
+    profiles = get_idle_planner(target.cluster_testbed, target.context).find_routes(extract_repetition(demand)).profiles
+    pair_count = max(((item.attempt_count - 1) * len(item.links) for item in profiles), default=0)
+    return math.ceil(DISK_BYTES_PER_DISCARDED_PAIR * pair_count * demand.remote_operation_count)
+
+
 def _add_sampling_plan(program: CompiledProgram, submission: Submission, target: _Target) -> CompiledProgram:
     """Return `program` with its shots, and with their executions if `submission` omits those."""
     testbed, cluster_testbed, context, is_batch = target
@@ -266,7 +281,7 @@ def _add_sampling_plan(program: CompiledProgram, submission: Submission, target:
             )
         is_reduced = plan.shots != executions.max_shots
         program = executions.repeat_program(program, plan.shots, is_batch) if is_reduced else repeated
-    output_bytes = compute_output_bytes(program.circuit, plan.shots)
+    output_bytes = compute_output_bytes(program.circuit, plan.shots) + _estimate_discarded_bytes(program.demand, target)
     return msgspec.structs.replace(
         program,
         demand=msgspec.structs.replace(program.demand, sampling_cost_s=plan.cost_s, output_bytes=output_bytes),

@@ -16,7 +16,6 @@ from qlease.model.errors import (
     NotFoundError,
     ProgramMovedError,
     ProgramRefusedError,
-    QleaseError,
     SupersededError,
     UnavailableError,
 )
@@ -27,7 +26,6 @@ from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import (
     CancelProgram,
     DeleteProgram,
-    GetMinCredentialVersions,
     GetProgram,
     HasTombstone,
     LedgerRequest,
@@ -170,16 +168,6 @@ class Backend:
         """Return once every shard has committed `request`. After one shard's error, the other calls continue."""
         request = msgspec.structs.replace(request, shard_count=len(self.shard_replicas))
         await asyncio.gather(*(self.call(group, request, NoneType) for group in self.shard_replicas))
-
-    async def fetch_min_credential_versions(self, timeout_s: float) -> list[dict[str, int] | None]:
-        """Return the versions of each shard, or None for one that does not answer within `timeout_s`."""
-
-        async def fetch_versions(replicas: list[str]) -> Any:
-            with contextlib.suppress(QleaseError):
-                return await self.client.call(replicas, GetMinCredentialVersions(), dict[str, int], timeout_s=timeout_s)
-            return None
-
-        return list(await asyncio.gather(*map(fetch_versions, self.shard_replicas)))
 
     async def _commit_change(self, request: ChangeRequest, response_type: Any) -> Any:
         deadline = time.monotonic() + self._timeout_s

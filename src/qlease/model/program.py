@@ -128,7 +128,7 @@ class Demand(msgspec.Struct, frozen=True):
     `signal_edges` lists (part, higher part, measured bits that one sends to the other).
     `overlap` is the part of the chain that only one execution adds, because a measured bit travels one way.
     The `source_` counts are those of the circuit as written, if it was rewritten.
-    `output_bytes` bounds what sampling stores.
+    `output_bytes` bounds what sampling stores, plus an estimate of the discarded pairs.
     `phase_factor` lengthens the estimate of a program with a deadline whose load on the links varies over time.
     Unless `barrier_ns` is 0, an execution is leased only once the previous one has committed. That takes about so long,
     and `local_path_ns` includes it.

@@ -136,6 +136,22 @@ class GetMemoryLimit(CatalogRequest, frozen=True):
     """-> int | None, the bytes that one user's programs may take in all shards together, if that is known."""
 
 
+class ReserveStorage(CatalogRequest, frozen=True):
+    """-> `storage_reservations.OtherReservations`. Only the leader's memory has them. From `RELEASE_0_8_VERSION` on."""
+
+    user: str
+    reservation_id: bytes
+    byte_count: int
+
+
+class ReleaseStorage(CatalogRequest, frozen=True):
+    """-> None. Ends a `ReserveStorage` whose programs the shards may now count with `stored_bytes`."""
+
+    user: str
+    reservation_id: bytes
+    stored_bytes: int
+
+
 class AdmitProgram(CatalogRequest, frozen=True):
     """Admit a program, or refuse -> `ledger_api.PlaceProgram` if it can start now, and otherwise None.
 

@@ -14,6 +14,8 @@ PROGRAM_ROW_BYTES: Final = 1000
 # Stored bytes of a program, its results and its pairs. A remote operation of one hop takes about 24.
 _DISK_BYTES_PER_OPERATION: Final = 8
 _DISK_BYTES_PER_REMOTE_OPERATION: Final = 64
+# Such a pair takes 2 to 5, and concurrent operations discard about 1.6 times as many as the lone one of the estimate.
+DISK_BYTES_PER_DISCARDED_PAIR: Final = 12
 
 
 class StorageUsage(msgspec.Struct, array_like=True):

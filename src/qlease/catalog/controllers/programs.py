@@ -17,6 +17,7 @@ from qlease.protocol.catalog_api import ADMISSION_LAPSE_S, User
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import LostProgram, PlaceProgram, ProgramDemand, ProgramProgress
 from qlease.protocol.node import Environment
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.runtime.rpc.client import RequestClient
 from qlease.scheduler.admission.memory import MemoryBudget
 from qlease.scheduler.admission.sampling_deadlines import DeadlineJob
@@ -156,7 +157,7 @@ class ProgramReconciler(abc.ABC):
                 continue
             if progress is None:
                 has_lapsed = can_lapse and max(program.admitted_at_s, program.renewed_at_s) < lapsed_before_s
-                if has_lapsed or program_id in shard.departed_ids:
+                if program_id in shard.departed_ids or (has_lapsed and self._fence_creation(program, shard)):
                     released.append(program)
             elif progress.is_sampling:
                 age_s = self.read_time_s() - program.admitted_at_s
@@ -223,6 +224,14 @@ class ProgramReconciler(abc.ABC):
         if self._layout.former_shard_counts:
             self._former_owners[program.id] = record.get_shard(self._layout)
         self._track_program(program.id, version)
+
+    def _fence_creation(self, program: ScheduledProgram, shard: ShardFollower) -> bool:
+        """Return whether no delayed creation of `program` can exceed its user's quota. If not, ask `shard` for that."""
+        has_quota = self.table.get_user(program.user).max_active_programs is not None
+        # A gateway of release 0.7.0 could not complete a batch of which a member has a refusal.
+        if not has_quota or self._layout.protocol_version < RELEASE_0_8_VERSION:
+            return True
+        return shard.refuse_creation(program.id, program.user, max(program.admitted_at_s, program.renewed_at_s))
 
     def _locate_programs(self, shard: ShardFollower) -> None:
         """A program that is submitted while shards are added can be created by either owner of its ID."""

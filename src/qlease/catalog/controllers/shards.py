@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Set
 from typing import Any, Protocol
 
 from qlease.catalog.state.entry import CatalogEntry
-from qlease.model.errors import QleaseError
+from qlease.model.errors import QleaseError, UnavailableError
 from qlease.model.program import Demand
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.layout import Layout
@@ -20,6 +20,7 @@ from qlease.protocol.ledger_api import (
     ProgramDemand,
     ProgramProgress,
     RecordLosses,
+    RefuseProgram,
     ShardStatus,
 )
 from qlease.protocol.node import Environment
@@ -86,6 +87,8 @@ class ShardFollower:
         self._created_at_ns = environment.read_clock()
         self._environment = environment
         self._client = client
+        # By program ID, the last renewal of its admission before a committed refusal.
+        self._refusal_times_s: dict[str, float | None] = {}
         self._listener = listener
         self._reported_workers = reported_workers
         self._own_workers: set[int] = set()
@@ -199,7 +202,23 @@ class ShardFollower:
             self._pending_ids.add(program_id)
             self._call(GetDemand(program_id), ProgramDemand, handle_result)
 
+    def refuse_creation(self, program_id: str, user: str, renewed_at_s: float) -> bool:
+        """Return whether the shard rejects the creations under the admission of `renewed_at_s`. If not, ask it to."""
+
+        def handle_result(result: object) -> None:
+            self._pending_ids.discard(program_id)
+            # Any other error says that this shard has a record of the ID, or does not own it.
+            if program_id in self._refusal_times_s and not isinstance(result, UnavailableError):
+                self._refusal_times_s[program_id] = renewed_at_s
+
+        is_refused = self._refusal_times_s.setdefault(program_id, None) == renewed_at_s
+        if not is_refused and program_id not in self._pending_ids:
+            self._pending_ids.add(program_id)
+            self._call(RefuseProgram(program_id, b"", user), None, handle_result)
+        return is_refused
+
     def forget_program(self, program_id: str) -> None:
+        self._refusal_times_s.pop(program_id, None)
         self._confirmed_ids.discard(program_id)
         self._delivered_versions.pop(program_id, None)
 

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from aiohttp import hdrs, web
 
@@ -12,7 +12,7 @@ from qlease.gateway.middleware.request_ids import derive_request_id, get_secret_
 from qlease.gateway.options import GatewayLimits
 from qlease.model.errors import AuthenticationError, UnavailableError
 from qlease.protocol.catalog_api import Credentials, GetCredentials, User
-from qlease.protocol.ledger_api import Caller
+from qlease.protocol.ledger_api import Caller, GetMinCredentialVersions
 from qlease.protocol.tokens import hash_token
 
 # A copy is refreshed in the background from this share of `token_refresh_s` on. The rest covers a read barrier.
@@ -37,7 +37,7 @@ class _Refresh(NamedTuple):
 
 
 class Authenticator:
-    """Trusts its copy for `token_refresh_s`, or for `token_grace_s` while the catalog does not answer.
+    """Trusts its copy for `token_refresh_s`, or for `token_grace_s` while the catalog does not answer and a shard does.
 
     All requests share one refresh at a time, so neither users nor invalid tokens add to the catalog's load. The
     copy alone permits only reads: the catalog and the shards check the caller of each change again when it commits.
@@ -56,7 +56,8 @@ class Authenticator:
         self._refresh: _Refresh | None = None
         self._min_versions: dict[str, int] = {}
         self._shard_query: asyncio.Task[None] | None = None
-        # The start of the last query that every shard answered.
+        self._shard_calls: dict[int, asyncio.Task[None]] = {}
+        # The start of the latest call that a shard has answered.
         self._shards_answered_at = float("-inf")
 
     async def authenticate(self, authorization: str | None) -> Identity:
@@ -75,10 +76,14 @@ class Authenticator:
         remaining_s = refresh.started_at + self._limits.token_refresh_timeout_s - now
         if remaining_s > 0:
             await asyncio.wait([refresh.task], timeout=remaining_s)
-        if refresh.task.done() and not isinstance(refresh.task.exception(), UnavailableError):
-            return _get_identity(refresh.task.result(), token_hash)
-        await self._check_shard_revocations(identity)
-        return identity
+        while not refresh.task.done() or isinstance(refresh.task.exception(), UnavailableError):
+            if self._shards_answered_at > now - self._limits.token_refresh_s:
+                return self._check_min_version(identity)
+            query = self._start_shard_query()
+            pending: list[asyncio.Task[Any]] = [task for task in (query, refresh.task) if not task.done()]
+            if query in (await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED))[0] and query.exception():
+                break
+        return _get_identity(await asyncio.shield(refresh.task), token_hash)
 
     async def authenticate_request(self, request: web.Request) -> Identity:
         """Like `authenticate`, but also accept the retry of a request that has replaced or revoked its own token.
@@ -115,25 +120,36 @@ class Authenticator:
         users = {token_hash: user for token_hash, user in self._credentials.users.items() if user.name != name}
         self._credentials, self._refresh = Credentials(b"", users, self._credentials.version), None
 
-    async def _check_shard_revocations(self, identity: Identity) -> None:
-        """The catalog may still answer other gateways. Every shard stores a revocation before it is acknowledged."""
-        # A query that began before this call may miss a shard that has since answered the caller.
-        for _ in range(1 if self._shard_query is None or self._shard_query.done() else 2):
-            if self._read_clock() - self._shards_answered_at >= self._limits.token_refresh_s:
-                if self._shard_query is None or self._shard_query.done():
-                    self._shard_query = asyncio.create_task(self._update_min_versions())
-                await asyncio.shield(self._shard_query)
+    def _check_min_version(self, identity: Identity) -> Identity:
         if identity.credential_version < self._min_versions.get(identity.user.name, 0):
             raise UnavailableError("the user's token or role has changed, and this gateway cannot reach the catalog")
+        return identity
 
-    async def _update_min_versions(self) -> None:
+    def _start_shard_query(self) -> asyncio.Task[None]:
+        if self._shard_query is None or self._shard_query.done():
+            self._shard_query = asyncio.create_task(self._wait_for_any_shard())
+            self._shard_query.add_done_callback(mark_exception_retrieved)
+        return self._shard_query
+
+    async def _wait_for_any_shard(self) -> None:
+        """Every shard stores a revocation before it is acknowledged, so one answer suffices. Later ones count too."""
+        calls = self._shard_calls
+        for shard, replicas in enumerate(self._backend.shard_replicas):
+            if shard not in calls or calls[shard].done():
+                calls[shard] = asyncio.create_task(self._update_min_versions(replicas))
+                calls[shard].add_done_callback(mark_exception_retrieved)
+        pending = {call for call in calls.values() if not call.done()}
+        while pending:
+            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            if not all(call.exception() for call in done):
+                return
+        raise UnavailableError("no shard answers")
+
+    async def _update_min_versions(self, replicas: list[str]) -> None:
         started_at = self._read_clock()
-        answers = await self._backend.fetch_min_credential_versions(self._limits.token_refresh_timeout_s)
-        if None not in answers:
-            self._shards_answered_at = started_at
-        for versions in filter(None, answers):
-            for user, version in versions.items():
-                self._min_versions[user] = max(version, self._min_versions.get(user, 0))
+        for user, version in (await self._backend.call(replicas, GetMinCredentialVersions(), dict[str, int])).items():
+            self._min_versions[user] = max(version, self._min_versions.get(user, 0))
+        self._shards_answered_at = max(self._shards_answered_at, started_at)
 
     async def _look_up_token(self, token_hash: bytes) -> Identity:
         if self._refresh is not None:

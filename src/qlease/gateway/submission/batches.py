@@ -22,7 +22,7 @@ from qlease.model.batch import MAX_PROGRAMS, derive_member_id, list_member_ids
 from qlease.model.errors import ConflictError, OverloadedError, UnavailableError
 from qlease.model.program import ProgramStatus
 from qlease.protocol.blobs import MAX_BATCH_COST
-from qlease.protocol.ledger_api import HasTombstone
+from qlease.protocol.ledger_api import GetRefusal, HasTombstone, StoredRefusal
 
 T = TypeVar("T")
 
@@ -93,7 +93,8 @@ class BatchSubmitter:
         if uncreated_ids := set(members.list_uncreated_ids()):
             compiled = await submitter.compile_batch(attempt, len(attempts), is_accepted=True)
             rows = [row for row in zip(attempts, compiled, strict=True) if row[0].program_id in uncreated_ids]
-            attempts, compiled = [row[0] for row in rows], [row[1] for row in rows]
+            attempts = await asyncio.gather(*(self._acknowledge_lapse(row[0]) for row in rows))
+            compiled = [row[1] for row in rows]
             admission = await submitter.admit_batch(attempts, compiled)
             async with submitter.hold_admissions(attempts):
                 creations = map(
@@ -103,6 +104,11 @@ class BatchSubmitter:
             if members.deleted_ids:
                 await self._refresh_first_program(members, attempt)
         return members
+
+    async def _acknowledge_lapse(self, member: SubmissionAttempt) -> SubmissionAttempt:
+        """A later program has a refusal only if its admission has lapsed. The caller must get a new one afterwards."""
+        refusal = await self._backend.call_shard(member.program_id, GetRefusal(member.program_id), StoredRefusal | None)
+        return member if refusal is None else member._replace(seen_refusal_us=refusal.time_us)
 
     async def _collect_members(
         self, members: BatchMembers, attempts: list[SubmissionAttempt], calls: Iterable[Awaitable[ProgramStatus | None]]

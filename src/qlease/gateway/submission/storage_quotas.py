@@ -2,19 +2,23 @@
 
 import asyncio
 import contextlib
-from collections import Counter
+import math
+import secrets
 from collections.abc import AsyncIterator, Sequence
 from itertools import starmap
+from types import NoneType
 from typing import Final, cast
 
 from qlease.compiler.payload import CompileResponse
-from qlease.gateway.backend import Backend
+from qlease.gateway.backend import Backend, mark_exception_retrieved
 from qlease.gateway.monitoring.health import SharedFetch
 from qlease.gateway.options import MIB
 from qlease.model.errors import OverloadedError, ProgramRefusedError, UnavailableError
-from qlease.protocol.catalog_api import User
+from qlease.protocol.catalog_api import ReleaseStorage, ReserveStorage, User
 from qlease.protocol.ledger_api import GetStorageUsage
+from qlease.protocol.storage_reservations import RECENT_WINDOW_S, OtherReservations, StorageReservations
 from qlease.protocol.storage_usage import StorageUsage, estimate_stored_bytes
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 
 SAMPLE_AGE_S: Final = 1.0
 # A shard that takes longer counts with its last answer.
@@ -24,15 +28,15 @@ Usages = dict[str, StorageUsage]
 
 
 class StorageQuotas:
-    """From one sample of all users, a gateway grants its share of a free quota. Beyond that it asks the shards."""
+    """Adds the catalog's reservations to a recent sample of all users. Only near a quota does it ask the shards."""
 
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
         self._sample = SharedFetch(self._fetch_sample, SAMPLE_AGE_S)
         self._last_usages: dict[int, Usages] = {}
-        # By user: the bytes of the submissions that are under way, and of those that have ended since the sample.
-        self._pending_bytes: Counter[str] = Counter()
-        self._recent_bytes: Counter[str] = Counter()
+        # A catalog of protocol version 9 has no reservations, so a gateway knows only its own.
+        self._own_reservations = StorageReservations(-math.inf)
+        self._releases: set[asyncio.Task[None]] = set()
 
     @contextlib.asynccontextmanager
     async def reserve_storage(self, user: User, compiled: Sequence[CompileResponse]) -> AsyncIterator[None]:
@@ -40,22 +44,33 @@ class StorageQuotas:
         if user.max_stored_mib is None:
             yield
             return
-        name, quota_bytes = user.name, user.max_stored_mib * MIB
+        name, quota_bytes, loop = user.name, user.max_stored_mib * MIB, asyncio.get_running_loop()
         new_bytes = sum(estimate_stored_bytes(item.demand, item.program) for item in compiled)
-        usage = (await self._sample.get_value()).get(name, StorageUsage())
-        earlier_bytes = self._pending_bytes[name]
-        self._pending_bytes[name] += new_bytes
+        request, stored_bytes = ReserveStorage(name, secrets.token_bytes(12), new_bytes), 0
+        is_shared = self._backend.layout.protocol_version >= RELEASE_0_8_VERSION
         try:
-            granted_bytes = len(self._backend.layout.list_gateways()) * (
-                self._pending_bytes[name] + self._recent_bytes[name]
-            )
-            if usage.stored_bytes + usage.reserved_bytes + granted_bytes > quota_bytes:
+            sampled_at, usages = await self._sample.get_value()
+            if is_shared:
+                others, factor = await self._backend.call_catalog(request, OtherReservations), 1
+            else:
+                others = self._own_reservations.reserve_bytes(name, request.reservation_id, new_bytes, loop.time())
+                factor = len(self._backend.layout.list_gateways())
+            usage = usages.get(name, StorageUsage())
+            free_bytes = quota_bytes - usage.stored_bytes - usage.reserved_bytes
+            if (
+                others.recent_bytes is None
+                or loop.time() - sampled_at > RECENT_WINDOW_S
+                or factor * (others.pending_bytes + others.recent_bytes + new_bytes) > free_bytes
+            ):
                 usage = (await self.fetch_usages(name, allows_stale=True)).get(name, StorageUsage())
-                _check_quota(user, usage.stored_bytes, usage.reserved_bytes + earlier_bytes, new_bytes)
+                _check_quota(user, usage.stored_bytes, usage.reserved_bytes + others.pending_bytes, new_bytes)
+            stored_bytes = new_bytes
             yield
-            self._recent_bytes[name] += new_bytes
         finally:
-            self._pending_bytes[name] -= new_bytes
+            if is_shared:
+                self._start_release(ReleaseStorage(name, request.reservation_id, stored_bytes))
+            else:
+                self._own_reservations.release_bytes(name, request.reservation_id, stored_bytes, loop.time())
 
     async def fetch_usages(self, user: str | None, allows_stale: bool = False) -> Usages:
         """Return the usage of `user`, or of all users. One who has stored nothing may be missing."""
@@ -80,9 +95,13 @@ class StorageQuotas:
                 total.reserved_bytes += usage.reserved_bytes
         return totals
 
-    async def _fetch_sample(self) -> Usages:
-        self._recent_bytes.clear()
-        return await self.fetch_usages(None, allows_stale=True)
+    async def _fetch_sample(self) -> tuple[float, Usages]:
+        return asyncio.get_running_loop().time(), await self.fetch_usages(None, allows_stale=True)
+
+    def _start_release(self, request: ReleaseStorage) -> None:
+        self._releases.add(task := asyncio.create_task(self._backend.call_catalog(request, NoneType)))
+        task.add_done_callback(self._releases.discard)
+        task.add_done_callback(mark_exception_retrieved)
 
 
 def _check_quota(user: User, stored_bytes: int, reserved_bytes: int, new_bytes: int) -> None:

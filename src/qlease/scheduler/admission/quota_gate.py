@@ -1,6 +1,7 @@
 """Applies `max_active_programs` to the waiting programs that this leader has not admitted.
 
-A shard also stores a program whose admission has lapsed. It has been accepted, so it waits instead of being refused.
+Under protocol version 9, a shard also stores a program whose admission has lapsed. That has been accepted, so it
+waits instead of being refused.
 """
 
 from collections import Counter

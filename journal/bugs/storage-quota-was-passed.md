@@ -1,0 +1,22 @@
+# Simultaneous submissions and cutoffs passed the storage quota
+
+**Found by** the model that wrote the quota, and listed in the manual.
+
+**Symptom.** Two gateways each accepted a program of 0.7 MiB under a quota of 1 MiB. With `cutoff_ms` = 1 on four hops, four chains stored 2.7 times their estimate.
+
+**Cause.** No gateway knew the submissions that were under way at the others. The estimate counted no discarded pair.
+
+**Fix.** A gateway reserves a submission's bytes in the memory of the catalog's leader, and releases them after the creation. The answer has the earlier reservations and those of the last 3 s, which no sample of the shards may show yet.
+The compiler adds 12 bytes for each pair that the route model expects to be discarded. Such a pair took 2.3 to 4.7 bytes in the simulator, and four chains discarded 1.6 times the model's number.
+
+| Rejected | Flaw |
+|---|---|
+| A share of the free bytes for each gateway, as before | One that asks the shards can take all of it while the others use their shares |
+| A share for each shard | A program above one share fits nowhere, and shares from different samples add up to more than the quota |
+| Read every shard after the admission | One request for each shard in every submission |
+
+**Cost.** For users with `max_stored_mib` only: one round trip to the catalog's leader without a commit, and one message afterwards. A circuit with a cutoff or a minimum fidelity is planned once in the compiler.
+
+**Open.** A new leader lacks the reservations that are under way. A gateway that started while a shard was down counts nothing for it. A program that discards far more pairs under load than on an idle testbed is not cut off, because it was accepted.
+
+**Tests.** `test_simultaneous_submissions_at_two_gateways_stay_within_the_quota` and `test_estimate_covers_the_pairs_that_a_cutoff_discards` in `tests/archive/test_quota.py`.
