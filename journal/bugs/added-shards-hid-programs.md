@@ -25,3 +25,6 @@ for each kind of record. `tests/migrations/test_hidden_programs.py` starts a dat
 The simulator's seeds from 150,000,000 repeat, delay and refuse submissions while shards are added. With the earlier routing, 17 of the first 24 fail. With the fix, none of the first 200 does.
 
 **Failed attempt.** A first schedule raised the quota at a fixed time, often before the shards were added, and failed in only 3 of 20 seeds.
+
+**Why the second program of one key stays unreadable.** Both were acknowledged under one ID, and a read has only that ID and the user, so no routing can serve both. Serving the later one would change results that have been read.
+A second ID would be new in every route, pair ID and record, and no client holds it. The test is an expected failure in `tests/gateway/test_owners.py`.

@@ -10,3 +10,14 @@
 - Open: a program keeps its executions if a device fails or is drained after its submission.
 - Tests: `test_executions_follow_*` in `tests/analysis/test_default_executions.py`, `test_counts_have_their_binomial_error_on_a_route_that_the_scheduler_lengthens`,
   `test_concurrent_gates_get_the_executions_that_their_recorded_fidelities_need` and `test_default_executions_follow_the_detour_around_a_drained_link`.
+
+## Attempts at the open cases
+
+The executions are in the compiled program, from which the shard derives its tables and ranks, and the sampler the shots of each point. A program cannot gain any after its creation.
+
+| Attempt | Result |
+|---|---|
+| The planner refuses routes that store pairs if the executions have no barriers | A pinned Bell pair beside a drained link is refused although a detour exists. An accepted one would wait for that link, and then fail |
+| Executions for the longest route, wherever a placement may change | On `reference`, a Bell pair takes 16 executions and 0.74 s on eight hops, for 1 and 0.017 s. With 100,000 shots it takes 1,563 and 83 s. Any device can fail, so every program would pay that |
+
+I kept neither. The sampler cannot repair it: one execution has one draw of each storage time, and other draws would come from a model without the other programs' load.
