@@ -14,7 +14,7 @@ Two leads were confirmed by reading and fixed. An aborted `remove-host` left the
 
 `test_shard_of_an_aborted_change_gets_the_voters_of_later_maps`, `test_host_that_returns_during_its_repair_votes_until_its_successor_does`,
 `test_abort_of_remove_host_moves_its_services_back` and `tests/cluster/test_map_copies.py`. Every simulated change now checks that the map lists each committed voter, and that both agree at the end.
-Two tests of `tests/cluster/test_repair.py` asserted that a replaced replica stops at once; they now assert that no layout has it.
+Two tests of `tests/cluster/test_repair.py` asserted that a replaced replica stops at once; they now assert that no layout has it, and that it stops exactly when its group has settled.
 
 ## Cost
 

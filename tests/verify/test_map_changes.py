@@ -246,7 +246,7 @@ def test_catalog_replaces_a_later_map_that_only_another_node_has(cluster):
     assert cluster.cached_maps["relay-0-c1"].layout.spare_count == 1
 
 
-@pytest.mark.parametrize(("protocol_version", "aborted_count"), [(9, 5), (10, 5), (10, 7)])
+@pytest.mark.parametrize(("protocol_version", "aborted_count"), [(9, 5), (9, 7), (10, 5), (10, 7)])
 def test_shard_of_an_aborted_change_gets_the_voters_of_later_maps(protocol_version, aborted_count):
     cluster = SimulatedCluster(replace(create_cluster().layout, protocol_version=protocol_version))
     assert cluster.wait_until_ready()

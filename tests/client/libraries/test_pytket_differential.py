@@ -16,6 +16,7 @@ from tests.client.libraries.distributions import (
     draw_expression,
     draw_unitary,
 )
+from tests.expected_failures import expect_error
 
 pytket = pytest.importorskip("pytket")
 sympy = pytest.importorskip("sympy")
@@ -259,6 +260,14 @@ def test_controlled_box_with_symbols_keeps_its_control_state_inside_another(clus
     (counts,) = cluster.submit_batch(circuit, {"t": [1]}, shots=200, ideal=True).result().counts
     outcomes = set(qlease.convert_counts(circuit, counts).get_counts())
     assert outcomes == {(*bits, bits == (outer_state, inner_state)) for bits in BIT_PAIRS}
+
+
+@expect_error("a circuit with implicit swaps is not rebuilt", qlease.InvalidInputError, "differs from pytket's matrix")
+def test_box_with_symbols_and_an_open_control_is_accepted_beside_an_implicit_swap(cluster):
+    inner_box = boxes.QControlBox(Op.create(OpType.Ry, sympy.Symbol("t")), 1, 0)
+    (block := Circuit(2).add_gate(inner_box, [0, 1]).SWAP(0, 1)).replace_SWAPs()
+    circuit = Circuit(3).add_gate(boxes.QControlBox(boxes.CircBox(block), 1), [0, 1, 2]).measure_all()
+    cluster.submit_batch(circuit, {"t": [1]}, shots=1, ideal=True)
 
 
 @pytest.mark.parametrize("control_state", range(4))
