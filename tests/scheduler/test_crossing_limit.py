@@ -2,12 +2,9 @@
 
 import pytest
 
-from qlease.model.time_units import MILLISECOND
 from tests.scheduler.demands import build_demand
 from tests.scheduler.test_admission import Scheduler
 from tests.scheduler.test_usage import GRID, build_chain
-
-LAG_NS = 20 * MILLISECOND
 
 
 def build_crossing_demand(index, remote_count=3000, **fields):
@@ -19,7 +16,7 @@ def saturate_backbone(remote_count=3000):
     """Return a scheduler with a limit of 4, and that many running programs of one user."""
     scheduler = Scheduler(GRID, regions=[index % 4 // 2 for index in range(16)])
     programs = [scheduler.admit_program("heavy", build_crossing_demand(index, remote_count)) for index in range(4)]
-    scheduler.dispatcher.capacity.crossing.update_limit(LAG_NS)
+    scheduler.dispatcher.capacity.crossing.update_limit(is_backbone_overloaded=True)
     return scheduler, programs
 
 
@@ -60,8 +57,8 @@ def test_limit_recovers_within_five_seconds_and_grows_only_while_it_is_used():
     scheduler, _ = saturate_backbone()
     crossing = scheduler.dispatcher.capacity.crossing
     for _ in range(20):
-        crossing.update_limit(0)
+        crossing.update_limit(is_backbone_overloaded=False)
     assert crossing.limit > 64
     for _ in range(100):
-        crossing.update_limit(0)
+        crossing.update_limit(is_backbone_overloaded=False)
     assert crossing.limit < 300

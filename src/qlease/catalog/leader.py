@@ -36,6 +36,7 @@ from qlease.scheduler.performance.network import Network
 from qlease.scheduler.performance.route_model import RouteModel
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.concurrency import ConcurrencyController, LoadSample
+from qlease.scheduler.reservations.crossing_limit import is_overloaded
 from qlease.scheduler.reservations.program import ScheduledProgram
 
 TICK_NS = 250 * MILLISECOND
@@ -343,7 +344,9 @@ class CatalogLeader:
             commit_latency_ns=max((status.commit_latency_ns for _, status in statuses), default=0),
             avoided_processors=self.workers.list_avoided_processors(),
             is_isolated=self.workers.is_isolated,
-            backbone_lag_ns=controller.lag_ns if controller and self.layout.regional_controllers else None,
+            is_backbone_overloaded=is_overloaded(controller)
+            if controller and self.layout.regional_controllers
+            else None,
         )
 
     def _update_running_limit(self, statuses: list[tuple[int, ShardStatus]], running_count: int) -> bool:

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Iterator
+from itertools import islice
 from typing import Final
 
 from qlease.devices.host import DeviceHost
@@ -23,8 +24,8 @@ class LoadQueue:
 
     def __init__(self, host: DeviceHost) -> None:
         self._host = host
-        # By run, its rank and its remaining steps.
-        self._loads: dict[int, tuple[int, Steps[None]]] = {}
+        # By run, its rank, its remaining steps and when it was added.
+        self._loads: dict[int, tuple[int, Steps[None], int]] = {}
 
     def __len__(self) -> int:
         return len(self._loads)
@@ -36,7 +37,13 @@ class LoadQueue:
         return iter(self._loads)
 
     def add_load(self, plan: RunPlan, steps: Steps[None]) -> None:
-        self._loads[plan.run] = max(sum(plan.section_sizes.values()), _SMALL_PLAN_BYTES), steps
+        rank = max(sum(plan.section_sizes.values()), _SMALL_PLAN_BYTES)
+        self._loads[plan.run] = rank, steps, self._host.timeline.now_ns
+
+    def measure_wait_ns(self) -> int:
+        """Return the age of the second oldest load. The oldest may be a large plan that delays no other."""
+        now_ns = self._host.timeline.now_ns
+        return now_ns - next((added_ns for _, _, added_ns in islice(self._loads.values(), 1, 2)), now_ns)
 
     def remove_run(self, run: int) -> None:
         self._loads.pop(run, None)

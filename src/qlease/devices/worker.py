@@ -206,6 +206,7 @@ class Worker:
             relay_loss_count=self._relay.losses.count_losses(),
             fault_counts=dict(self._fault_counts),
             paused_ns=scheduler.pause_ns if scheduler else 0,
+            load_wait_ns=self._controller.measure_load_wait_ns() if self._controller else 0,
         )
 
     def begin_shutdown(self) -> None:

@@ -411,10 +411,10 @@ class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
     `unreachable_workers` are neighbors that it has not heard from, and itself if no relay answers it.
     `link_herald_counts` and `occupied_slots` are keyed by device index. Bucket i of `added_latency_counts` counts
     corrections whose latency exceeded the declared path delay by at most `LATENCY_BUCKETS_MS[i]`.
-    `peer_round_trips_ns` is keyed by neighboring worker. `busy_runs` wait for a local operation, for their plan to
-    load or for a `StartGate`. `relay_loss_count` is how often a ping has recently been lost on its best path to a
+    `peer_round_trips_ns` is keyed by neighboring worker. `busy_runs` wait for a local operation or for their plan
+    to load. `relay_loss_count` is how often a ping has recently been lost on its best path to a
     relay. `fault_counts` counts the rollbacks that it has requested, by cause. `paused_ns` is for how long its
-    controller has paused the links.
+    controller has paused the links, and `load_wait_ns` how long runs have waited for it to load their plans.
     """
 
     incarnation: int
@@ -434,6 +434,7 @@ class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
     relay_loss_count: int = 0
     fault_counts: dict[str, int] = {}
     paused_ns: int = 0
+    load_wait_ns: int = 0
 
 
 LATENCY_BUCKETS_MS = (0.25, 0.5, 0.75, 1, 1.5, 2, 2.5, 3, 4, 5, 7.5, 10, 15, 25, 50, float("inf"))

@@ -40,8 +40,8 @@ class ClusterConditions(msgspec.Struct, frozen=True, kw_only=True):
     commit_latency_ns: int
     avoided_processors: list[int]
     is_isolated: bool
-    # `WorkerStatus.lag_ns` of the backbone, if there is one and it has reported recently.
-    backbone_lag_ns: int | None = None
+    # None without a backbone, or without a recent status of it.
+    is_backbone_overloaded: bool | None = None
     # Only for the schedulers of regions.
     round_trips_ns: bytes | None = None
     memory: dict[int, MemoryStatus] = {}

@@ -94,8 +94,8 @@ class Scheduler:
         reconciler, dispatcher, conditions = self.reconciler, self.reconciler.dispatcher, self.admission.conditions
         capacity = dispatcher.capacity
         capacity.running_limit = capacity.compute_share(cluster.running_limit)
-        if cluster.backbone_lag_ns is not None:
-            capacity.crossing.update_limit(cluster.backbone_lag_ns)
+        if cluster.is_backbone_overloaded is not None:
+            capacity.crossing.update_limit(cluster.is_backbone_overloaded)
         if cluster.should_shed:
             dispatcher.shed_programs(reconciler.read_time_s())
         dispatcher.priority_offsets.update_offsets()

@@ -80,6 +80,9 @@ class Controller(Generic[SchedulerT]):
         """Return the runs that are right to have no new result."""
         return [*self.scheduler.list_busy_runs(self._events.real_ns), *self._loads]
 
+    def measure_load_wait_ns(self) -> int:
+        return self._loads.measure_wait_ns()
+
     def take_load(self) -> tuple[int, int]:
         """Return the number of heralds since the last call, and for how long the testbed has paused."""
         load, self._herald_count, self._pause_ns = (self._herald_count, self._pause_ns), 0, 0

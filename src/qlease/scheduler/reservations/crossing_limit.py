@@ -3,6 +3,7 @@
 from typing import Final
 
 from qlease.model.time_units import MILLISECOND
+from qlease.protocol.ledger_api import WorkerStatus
 from qlease.scheduler.reservations.program import Blocker
 from qlease.scheduler.reservations.table import ProgramTable
 
@@ -11,8 +12,14 @@ INITIAL_CROSSING_LIMIT: Final = 256
 _MIN_LIMIT: Final = 4
 # At this `WorkerStatus.lag_ns`, the backbone's links pause for about a third of the time. One stall gives less.
 _MAX_LAG_NS: Final = 8 * MILLISECOND
+# A longer `WorkerStatus.load_wait_ns` is a standing queue, which belongs in the schedulers.
+_MAX_LOAD_WAIT_NS: Final = 250 * MILLISECOND
 # In one tick, the limit falls to the running count divided by this factor, or grows by it.
 _STEP_FACTOR: Final = 1.15
+
+
+def is_overloaded(backbone: WorkerStatus) -> bool:
+    return backbone.lag_ns > _MAX_LAG_NS or backbone.load_wait_ns > _MAX_LOAD_WAIT_NS
 
 
 class CrossingLimit:
@@ -25,9 +32,9 @@ class CrossingLimit:
         self.limit = self._initial_limit = float(max(initial_limit, _MIN_LIMIT))
         self._table = table
 
-    def update_limit(self, backbone_lag_ns: int) -> None:
+    def update_limit(self, is_backbone_overloaded: bool) -> None:
         count = max(self._table.crossing_counts)
-        if backbone_lag_ns > _MAX_LAG_NS:
+        if is_backbone_overloaded:
             self.limit = max(min(self.limit, count / _STEP_FACTOR), _MIN_LIMIT)
         elif self.limit < max(count * _STEP_FACTOR**2, self._initial_limit):
             self.limit *= _STEP_FACTOR
