@@ -7,7 +7,7 @@ from qlease.compiler import frame
 from qlease.devices.kernel import hardware, loading, run_graph, tables
 from qlease.devices.kernel.executor import Executor
 from qlease.devices.region.processing import StepProcessor
-from qlease.devices.shard_session import ShardSession
+from qlease.devices.pending_rows import ExecutorRows
 from qlease.ledger.leader.leasing import LeaseService
 from qlease.ledger.state.attempts import AttemptTable
 from qlease.ledger.state.intake import ReportIntake
@@ -160,13 +160,8 @@ def use_condition_early(monkeypatch):
 
 def report_ahead_of_the_clock(monkeypatch):
     """A worker sends its results when it has computed them, and not at their declared times."""
-    seal_report = ShardSession.seal_report
-
-    def seal_without_waiting(self):
-        self.latest_ns = 0
-        seal_report(self)
-
-    monkeypatch.setattr(ShardSession, "seal_report", seal_without_waiting)
+    move_due_rows = ExecutorRows.move_due_rows
+    monkeypatch.setattr(ExecutorRows, "move_due_rows", lambda rows, time_ns: move_due_rows(rows, time_ns + SECOND))
 
 
 def shorten_coordinator_path(monkeypatch):

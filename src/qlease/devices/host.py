@@ -6,7 +6,9 @@ from typing import Literal
 import msgspec
 
 from qlease.devices.clock import NetworkClock
+from qlease.devices.open_report import OpenReport
 from qlease.devices.pacing import Pacing
+from qlease.devices.pending_rows import ExecutorRows
 from qlease.devices.relay_client import RelayClient
 from qlease.devices.shard_session import ShardSession
 from qlease.devices.timeline import Timeline
@@ -87,6 +89,9 @@ class DeviceHost:
         self.fault_run = fault_run
         self.runs: dict[int, Run] = {}
         self.sessions: dict[int, ShardSession] = {}
+        # The `runs` whose last known rows are reported at their declared time; see `is_prompt_run`.
+        self.prompt_runs: set[int] = set()
+        self.executor_rows = ExecutorRows(layout.shard_count, self._find_leased_report)
         self.deferred: dict[int, list[Callable[[], None]]] = {}
         self.on_time_count = self.late_count = self.added_latency_sum_ns = 0
         self.added_latency_counts = [0] * len(LATENCY_BUCKETS_MS)
@@ -111,3 +116,6 @@ class DeviceHost:
             if isinstance(record, PairTrace):
                 record.computed_ns = self.timeline.now_ns
             self._trace(msgspec.msgpack.encode(record))
+
+    def _find_leased_report(self, shard: int) -> OpenReport | None:
+        return session.report if (session := self.sessions[shard]).leases else None

@@ -25,7 +25,6 @@ MAX_REPORTED_LOCAL_OPERATIONS: Final = 16_384
 MIN_HERALDS_PER_PART: Final = 32
 
 ROW_TYPE: Final = np.dtype([(name, "<" + code) for name, code in ROW_FIELDS.items()])
-_TIME_INDEX: Final = list(ROW_FIELDS).index("time_us")
 
 
 class OpenReport(Report):
@@ -48,18 +47,6 @@ class OpenReport(Report):
         self.herald_rows += row
         ranges, stop = self.herald_ranges, number + len(row) // ROW.size
         ranges.append((ranges.pop()[0] if ranges and ranges[-1][1] == number else number, stop))
-
-    def remove_heralds(self, first_number: int) -> None:
-        """Declare the heralds from `first_number` on unused. Their numbers are consecutive."""
-        if self.herald_ranges and self.herald_ranges[0][1] > first_number:
-            ((start, stop),), first_number = self.herald_ranges, max(first_number, self.herald_ranges[0][0])
-            self.unused_herald_numbers += range(first_number, stop)
-            self.herald_rows = self.herald_rows[: ROW.size * (first_number - start)]
-            self.herald_ranges = [(start, first_number)] if first_number > start else []
-
-    def find_first_birth_us(self) -> int:
-        """A controller computes its heralds in order of time."""
-        return int(ROW.unpack_from(self.herald_rows)[_TIME_INDEX]) if self.herald_rows else 1 << 63
 
     def split_into_parts(self, controller_count: int) -> "list[OpenReport]":
         """Return reports with the first heralds, this one, and reports with the local operations beyond its limit."""

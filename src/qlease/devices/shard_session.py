@@ -6,15 +6,18 @@ from itertools import islice
 from typing import NamedTuple
 
 from qlease.devices.coordinator_delay import CoordinatorDelay
-from qlease.devices.kernel.tables import NEVER_NS
+from qlease.devices.kernel.tables import Records
 from qlease.devices.open_report import OpenReport
+from qlease.devices.pending_rows import ControllerRows, ExecutorRows
 from qlease.devices.plan_fetcher import PlanFetcher
 from qlease.devices.timeline import Timeline
 from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND
 from qlease.protocol.herald_copies import FIRST_HERALD_NUMBER, HeraldCopy
+from qlease.protocol.layout import get_node_index
 from qlease.protocol.ledger_api import WorkerStatus
 from qlease.protocol.node import Environment, Kind, encode_payload
 from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS, compute_renewal_interval_ns, compute_report_delay_ns
+from qlease.protocol.report_codec import ROW
 from qlease.protocol.reports import Grant, Heartbeat, Lease, ReadyReport, RunPlan, SeenHistory
 
 HEARTBEAT_INTERVAL_NS = 100 * MILLISECOND
@@ -30,13 +33,6 @@ MAX_RESENT_REPORTS = 128
 OFFSET_TOLERANCE_NS = 2 * MILLISECOND
 
 
-class _SealedReport(NamedTuple):
-    report: OpenReport
-    max_lag_us: int
-    first_birth_us: int
-    latest_ns: int
-
-
 class PendingGrant(NamedTuple):
     """An accepted grant that applies at `due_ns`. `arrival_ns` is its declared arrival."""
 
@@ -46,11 +42,9 @@ class PendingGrant(NamedTuple):
 
 
 class ShardSession:
-    """Devices append to `report`. It is sent after its `CoordinatorDelay`, and resent until it has committed.
+    """Rows join `report` when they are due; see `pending_rows`. A report is resent until it has committed.
 
-    A device raises `latest_ns` to the times in its rows, which may be ahead of the clock. The delay starts there.
-
-    The session seals reports on its own timer, at the interval that the shard's last grant asked for.
+    The session sends reports at the interval that the shard's last grant asked for, and on `request_report`.
     `replicas` are in the order in which they campaign.
     """
 
@@ -58,6 +52,7 @@ class ShardSession:
         self,
         environment: Environment,
         timeline: Timeline,
+        executor_rows: ExecutorRows,
         worker: int,
         incarnation: int,
         replicas: list[str],
@@ -68,11 +63,13 @@ class ShardSession:
     ) -> None:
         self._environment = environment
         self._timeline = timeline
+        self._executor_rows = executor_rows
         self._replicas = replicas
+        self._shard = get_node_index(replicas[0])
         self._delay = CoordinatorDelay(processor_delays_ns)
-        self._grant_delay_ns = self._report_delay_ns = 0
-        # When the last grant applies, and its declared arrival and that of the last sealed report. None decreases.
-        self.grant_due_ns = self.grant_arrival_ns = self._report_arrival_ns = timeline.now_ns
+        self._delay_ns = 0
+        # When the last grant applies, and its declared arrival. Neither decreases.
+        self.grant_due_ns = self.grant_arrival_ns = timeline.now_ns
         self._election_timeout_ns = election_timeout_ns
         self._controller_count = controller_count
         self._set_report_interval(MAX_REPORT_INTERVAL_NS)
@@ -82,7 +79,7 @@ class ShardSession:
         self.identity = (worker, incarnation)
         self._empty_report = OpenReport(worker, incarnation)
         self.report = OpenReport(worker, incarnation)
-        self.expires_ns = self.latest_ns = timeline.now_ns
+        self.expires_ns = timeline.now_ns
         self._min_offset_ns = -(1 << 62)
         self._network_lag_ns: int | None = None
         self._max_offset_ns: int | None = None
@@ -100,23 +97,24 @@ class ShardSession:
         self._granted_ns = self._resend_ns = self._complete_ns = timeline.now_ns
         self._heartbeat_ns = self._reported_ns = timeline.now_ns - HEARTBEAT_INTERVAL_NS
         self.next_sequence = 1
-        # The next number, and the first ones that the relays have not stored and that the shard has not listed.
-        self._next_herald_number = self._unstored_herald_number = self._unlisted_herald_number = FIRST_HERALD_NUMBER
-        # The functions that append a controller's next rows to `report`, each with its due time.
-        self._early_rows: deque[tuple[int, Callable[[], None]]] = deque()
-        self._sealed: deque[_SealedReport] = deque()
-        # This many of them have waited for their time, and wait for the relays.
-        self._due_report_count = 0
+        # The first herald that the shard has not listed.
+        self._unlisted_herald_number = FIRST_HERALD_NUMBER
+        self._controller_rows = ControllerRows()
+        # By run, the due time of the report that `request_report` has asked for.
+        self._requested_ns: dict[int, int] = {}
+        self._faulted_runs: list[int] = []
         self._unacknowledged: deque[tuple[int, bytes]] = deque()
 
     @property
     def is_idle(self) -> bool:
+        if self._is_granted or self.leases:
+            return False
         is_reporting = self._seen.sequence + 1 < self.next_sequence or self.report != self._empty_report
-        return not (self._is_granted or self.leases or is_reporting or self._early_rows)
+        return not (is_reporting or self._controller_rows)
 
     @property
     def are_heralds_listed(self) -> bool:
-        return self._unlisted_herald_number >= self._next_herald_number
+        return self._unlisted_herald_number >= self._controller_rows.next_number
 
     @property
     def log_offset_ns(self) -> int:
@@ -167,8 +165,7 @@ class ShardSession:
         if is_new_leader:
             self._resend_reports()
         if is_addressee:
-            self._grant_delay_ns = delay_ns = self._delay.update_runs(grant)
-            self._report_delay_ns = max(delay_ns, self._report_delay_ns if self.report != self._empty_report else 0)
+            self._executor_rows.delays_ns[self._shard] = self._delay_ns = delay_ns = self._delay.update_runs(grant)
             self.grant_arrival_ns = max(self.grant_arrival_ns, now_ns + delay_ns)
         return is_addressee
 
@@ -207,68 +204,46 @@ class ShardSession:
         for replica in recipients:
             self._send(replica, payload)
 
-    def seal_report(self) -> None:
-        report = self.report
-        if report != self._empty_report:
-            self.report = OpenReport(report.worker, report.incarnation)
-            if report.faulted_runs or report.stopped_runs:
-                self.latest_ns = max(self.latest_ns, self._timeline.now_ns)
-            self._report_arrival_ns = max(self._report_arrival_ns, self.latest_ns + self._report_delay_ns)
-            self._report_delay_ns = self._grant_delay_ns
-            for part in report.split_into_parts(self._controller_count):
-                self._report_arrival_ns += 1
-                self._sealed.append(
-                    _SealedReport(part, self._number_report(part), part.find_first_birth_us(), self.latest_ns)
-                )
-                self._timeline.schedule(self._report_arrival_ns, self._send_due_reports, 1)
+    def request_report(self, run: int, time_ns: int) -> None:
+        """Report the rows of `run` up to the declared `time_ns` once they are due, unless later ones are known by then.
 
-    def queue_rows(self, append_rows: Callable[[], None], due_ns: int = -NEVER_NS) -> None:
-        """Call `append_rows` at `due_ns`, but not before the functions that were queued earlier."""
-        self._early_rows.append((due_ns, append_rows))
-        if due_ns > self._timeline.now_ns:
-            self._timeline.schedule(due_ns, self._append_early_rows, due_ns)
-        self._append_early_rows(self._timeline.now_ns)
+        Devices compute ahead, so such a run has usually finished, or waits for its next lease.
+        """
+        due_ns = time_ns + self._delay_ns
+        if run not in self._requested_ns:
+            self._timeline.schedule(due_ns, self._send_requested_report, run)
+        self._requested_ns[run] = max(self._requested_ns.get(run, due_ns), due_ns)
 
-    def append_end_rows(self, rows: bytes, latest_ns: int) -> None:
-        self.report.end_rows += rows
-        self.latest_ns = max(self.latest_ns, latest_ns)
+    def add_faulted_run(self, run: int) -> None:
+        if not self._faulted_runs:
+            self._timeline.schedule(self._timeline.now_ns + self._delay_ns, self._send_faults, None)
+        self._faulted_runs.append(run)
 
     def add_stopped_run(self, run: int) -> None:
-        """The shard accepts no later herald of `run`, so this follows the queued ones."""
-        self.queue_rows(lambda: self.report.stopped_runs.append(run))
+        self._controller_rows.add_stopped_run(run, self._timeline.now_ns + self._delay_ns)
 
     def add_reservation(self, reservation: ReadyReport) -> None:
-        self.queue_rows(lambda: self.report.ready_ends.append(reservation))
+        self._controller_rows.add_reservation(reservation)
 
-    def add_heralds(self, shard: int, rows: bytes, last_birth_us: int) -> HeraldCopy:
-        """Number and queue `rows`, and return their copy. Their report waits for `release_heralds`."""
-        header = (*self.identity, shard, self._seen, self.log_offset_ns // 1000, self._compute_max_lag_us())
-        copy = HeraldCopy(*header, last_birth_us, self._next_herald_number, rows)
-        self.queue_rows(lambda: self.report.add_herald(copy.first_number, rows))
-        self._next_herald_number = copy.next_number
+    def add_controller_rows(self, rows: Records, due_ns: Records, herald_rows: bytes) -> HeraldCopy:
+        """Queue a turn's `rows`, and return the copy of the `herald_rows` among them. All wait for `release_heralds`."""
+        header = (*self.identity, self._shard, self._seen, self.log_offset_ns // 1000, self._compute_max_lag_us())
+        copy = HeraldCopy(*header, rows["time_us"].item(-1), self._controller_rows.next_number, herald_rows)
+        self._controller_rows.add_rows(rows, due_ns, len(herald_rows) // ROW.size)
         return copy
 
     def release_heralds(self, next_number: int) -> None:
         """Note that the relays have stored the heralds below `next_number`."""
-        self._unstored_herald_number = next_number
-        self._send_due_reports(0)
+        self._controller_rows.unstored_number = next_number
 
     def cancel_heralds(self) -> None:
-        """Take the heralds that are not released out of the reports."""
-        self._append_early_rows(NEVER_NS)
-        self.seal_report()
-        for sealed in self._sealed:
-            sealed.report.remove_heralds(self._unstored_herald_number)
-        self.release_heralds(self._next_herald_number)
+        """Declare the heralds that are not released unused."""
+        self.report.unused_herald_numbers += self._controller_rows.remove_unstored_rows()
 
     def run_timers(self) -> None:
         """Restart the timer if the session has become active without a grant. The worker calls this periodically."""
         if not self.is_idle:
             self._schedule_timer()
-
-    def _append_early_rows(self, time_ns: int) -> None:
-        while self._early_rows and self._early_rows[0][0] <= max(time_ns, self._timeline.now_ns):
-            self._early_rows.popleft()[1]()
 
     def _encode_heartbeat(self) -> bytes:
         missing_runs = sorted(self.missing_runs.difference(self._fetcher.incomplete_plans, self.queued_plans))
@@ -285,9 +260,8 @@ class ShardSession:
     def _schedule_timer(self) -> None:
         if not self._is_timer_scheduled:
             now_ns, self._is_timer_scheduled = self._timeline.now_ns, True
-            # The estimate of log time can fall a little after a timer, which must not repeat that timer's round.
-            term_age_ns = now_ns + self.log_offset_ns + OFFSET_TOLERANCE_NS - self._seen.term.time_ns
-            due_ns = now_ns + compute_report_delay_ns(self.report_interval_ns, term_age_ns)
+            network_ns = now_ns + self._timeline.network_offset_ns
+            due_ns = now_ns + compute_report_delay_ns(self.report_interval_ns, network_ns, self._shard)
             self._timeline.schedule(due_ns, self._handle_timer, due_ns)
 
     def _handle_timer(self, due_ns: int) -> None:
@@ -295,51 +269,49 @@ class ShardSession:
         if self.is_idle:
             return
         self._schedule_timer()
-        self._mark_complete(due_ns)
-        self.seal_report()
+        # A leased worker must declare that its reports are complete, even with no news.
+        is_leased = bool(self.leases) and due_ns < self.expires_ns
+        is_due = is_leased and due_ns + self.report_interval_ns - self._complete_ns > MAX_REPORT_INTERVAL_NS
+        # The sessions of one round share one `move_due_rows`.
+        self._send_due_rows(due_ns if now_ns - due_ns < self.report_interval_ns // 4 else now_ns, is_due)
         if self._unacknowledged and now_ns >= self._resend_ns and now_ns - self._granted_ns < self._resend_timeout_ns:
             self._resend_reports()
         if now_ns - max(self._heartbeat_ns, self._reported_ns) >= HEARTBEAT_INTERVAL_NS + self.report_interval_ns // 4:
             self.send_heartbeat()
 
-    def _mark_complete(self, time_ns: int) -> None:
-        """Declare that every herald before `time_ns` is recorded. A leased worker must, even with no news."""
-        is_leased = self.leases and time_ns < self.expires_ns
-        is_due = is_leased and time_ns + self.report_interval_ns - self._complete_ns > MAX_REPORT_INTERVAL_NS
-        if is_due or self.report != self._empty_report:
-            self._complete_ns, self.report.complete_us = time_ns, time_ns // 1000
+    def _send_requested_report(self, run: int) -> None:
+        now_ns = self._timeline.now_ns
+        if (due_ns := self._requested_ns[run]) > now_ns:
+            self._timeline.schedule(due_ns, self._send_requested_report, run)
+            return
+        del self._requested_ns[run]
+        if run in self.leases:
+            self._send_due_rows(now_ns)
+            self._send(self._leader, encode_payload(Kind.RUN_REPORTED, run))
 
-    def _number_report(self, report: OpenReport) -> int:
-        """Give `report` the next sequence and its offset. Return the most by which that may be too low."""
-        report.sequence = self.next_sequence
-        self.next_sequence += 1
-        report.acknowledged_sequence = self._seen.sequence
-        report.offset_us = self.log_offset_ns // 1000
-        return self._compute_max_lag_us()
+    def _send_faults(self, _: None) -> None:
+        self.report.faulted_runs, self._faulted_runs = self._faulted_runs, []
+        self._send_due_rows(self._timeline.now_ns)
+
+    def _send_due_rows(self, time_ns: int, is_forced: bool = False) -> None:
+        """Send the rows that are due by `time_ns`. If there are none, send an empty report only if `is_forced`."""
+        report = self.report
+        self._executor_rows.move_due_rows(time_ns)
+        self._controller_rows.move_due_rows(time_ns, report)
+        if is_forced or report != self._empty_report:
+            self._complete_ns = max(self._complete_ns, time_ns)
+            complete_us = (self._complete_ns - self._delay_ns) // 1000
+            report.complete_us = min(complete_us, self._controller_rows.find_first_time_us())
+            self.report = OpenReport(*self.identity)
+            offset_us, max_lag_us = self.log_offset_ns // 1000, self._compute_max_lag_us()
+            for part in report.split_into_parts(self._controller_count):
+                part.sequence, self.next_sequence = self.next_sequence, self.next_sequence + 1
+                part.acknowledged_sequence, part.offset_us = self._seen.sequence, offset_us
+                self._send_report((part.sequence, part.encode(max_lag_us)))
 
     def _compute_max_lag_us(self) -> int:
         max_lag_ns = 0 if self._max_offset_ns is None else max(self._max_offset_ns - self.log_offset_ns, 0)
         return max_lag_ns // 1000
-
-    def _send_due_reports(self, added_count: int) -> None:
-        self._due_report_count += added_count
-        while self._due_report_count and all(
-            stop <= self._unstored_herald_number for _, stop in self._sealed[0].report.herald_ranges
-        ):
-            self._due_report_count -= 1
-            self._send_sealed_report()
-
-    def _send_sealed_report(self) -> None:
-        """Send the oldest sealed report, which is complete up to the first herald that has been computed since.
-
-        Otherwise the shard would take the time for which the report has waited for a lag of this worker.
-        """
-        report, max_lag_us, _, latest_ns = self._sealed.popleft()
-        if report.complete_us is not None:
-            later_births_us = [sealed.first_birth_us for sealed in self._sealed]
-            complete_us = min(latest_ns // 1000, self.report.find_first_birth_us(), *later_births_us)
-            report.complete_us = max(report.complete_us, complete_us)
-        self._send_report((report.sequence, report.encode(max_lag_us)))
 
     def _send_report(self, sealed: tuple[int, bytes]) -> None:
         """Send a report, and a heartbeat that is due in the same write."""

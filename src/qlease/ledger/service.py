@@ -44,6 +44,7 @@ from qlease.protocol.herald_copies import HeraldStore, decode_response
 from qlease.protocol.layout import Layout, get_node_index, get_role, get_worker_name
 from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutGuard, extract_shard_map, fix_layout
 from qlease.protocol.node import Environment, Kind
+from qlease.protocol.pacing import is_prompt_run
 from qlease.protocol.sampling_filter import SamplingFilter
 from qlease.raft.service import ReplicatedService, fail_on_error
 from qlease.runtime.map_follower import MapFollower
@@ -62,6 +63,8 @@ SHARDS_PER_SUSPICION_STEP = 8
 SUSPICION_STEP_NS = 500 * MILLISECOND
 # A request that carries no blob is small, and an entry with a longer command would stall every replica.
 MAX_COMMAND_BYTES = 4 * api.MAX_INLINE_COUNTS_BYTES
+# A program whose blob costs at most this is small, so its creation does not wait for the next batch of reports.
+MAX_PROMPT_PROGRAM_COST = 128 << 10
 # The catalog's reads and the gateways' shared listings have their own fair shares, under names that no user can have.
 CATALOG_ACCOUNT = " catalog"
 LISTING_ACCOUNT = " listings"
@@ -237,6 +240,10 @@ class LedgerService(ReplicatedService):
         if payload[0] == Kind.REPORT and self._leases is not None:
             self._leases.handle_report(payload)
             self._has_new_report = True
+        elif payload[0] == Kind.RUN_REPORTED:
+            if self._leases is not None:
+                self._leases.handle_reported_run(get_node_index(sender), payload)
+                self._has_new_report = True
         else:
             self._due_ns = -NEVER
             super().handle_message(sender, payload)
@@ -408,6 +415,12 @@ class LedgerService(ReplicatedService):
                 if len(command := encode_command(request)) > MAX_COMMAND_BYTES:
                     raise LimitExceededError(f"a command of {len(command):,} bytes exceeds {MAX_COMMAND_BYTES:,}")
                 self.commit(command, reply)
+                if isinstance(request, api.CommitCounts):
+                    self._request_entry(self.state.programs.get(request.program_id))
+
+    def _request_entry(self, program: Program | None) -> None:
+        if self._leases is not None and program is not None and is_prompt_run(program.progress.total_count, False):
+            self._leases.batcher.request_entry()
 
     def _read_pairs(self, request: api.ReadPairs, reply: Reply, arrival_us: int) -> None:
         """The first barrier expires the pairs that were overdue at `arrival_us`, and the next dates their states."""
@@ -519,6 +532,8 @@ class LedgerService(ReplicatedService):
         except NotFoundError:
             command = commands.Create(request, self.state.record.closed_count, self.state.layout.shard_count, True)
             self._commit_then_answer(command, reply, get_status)
+            if self._leases is not None and _check_batch(request.program) <= MAX_PROMPT_PROGRAM_COST:
+                self._leases.batcher.request_entry()
         except QleaseError as error:
             reply.fail(error)
         else:

@@ -30,6 +30,8 @@ class Kind:
     HERALD_DETOUR: Final = 26
     HERALD_RECEIPT: Final = 27
     REPORT: Final = 32
+    # From `RELEASE_0_8_VERSION` on: the number of a prompt run, all of whose known rows the sender has reported.
+    RUN_REPORTED: Final = 33
     ARCHIVE: Final = 37
     MAP: Final = 40
     GENERATION: Final = 41

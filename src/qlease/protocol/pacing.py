@@ -17,9 +17,11 @@ from qlease.model.time_units import MILLISECOND, SECOND
 MIN_REPORT_INTERVAL_NS: Final = 10 * MILLISECOND
 MAX_REPORT_INTERVAL_NS: Final = 100 * MILLISECOND
 MAX_HOLD_NS: Final = MAX_REPORT_INTERVAL_NS // 2
-# A longer interval becomes the longest, at which all workers of a shard seal their reports at the same times. The
+# A longer interval becomes the longest, at which all workers of a shard send their reports at the same times. The
 # leader then joins each *round* of reports at once, and few rows wait for a later join; see journal/ledger-blocks.md.
 MAX_UNALIGNED_INTERVAL_NS: Final = 2 * MAX_REPORT_INTERVAL_NS // 3
+# The shards' rounds have this many phases. A worker serves all shards of one phase in one turn.
+ROUND_PHASE_COUNT: Final = 4
 # Each live run adds this much to the report interval.
 INTERVAL_PER_RUN_NS: Final = 5 * MILLISECOND // 2
 # A small program waits mostly for that batching, so it counts as this share of a run, plus its operations' share.
@@ -60,7 +62,8 @@ BACKBONE_DELAY_NS: Final = 100 * MILLISECOND
 class ShardPacing(NamedTuple):
     """The leader holds reports for up to `hold_ns`, and proposes other commands at once.
 
-    `entry_interval_ns` is the shortest time between two log entries, except for batches in `BUSIEST_PACING`.
+    `entry_interval_ns` is the shortest time between two log entries, except for batches in `BUSIEST_PACING`, and for
+    the entries that a prompt run waits for; see `compute_prompt_interval_ns`.
     """
 
     report_interval_ns: int
@@ -92,16 +95,30 @@ def choose_pacing(run_count: float, worker_count: int, commit_latency_ns: int, p
     if interval_ns > MAX_UNALIGNED_INTERVAL_NS:
         return BUSIEST_PACING
     hold_ns = max(interval_ns // 2, MIN_REPORT_INTERVAL_NS)
-    rate_interval_ns = min((program_count - IDLE_PROGRAM_COUNT) * ENTRY_INTERVAL_PER_PROGRAM_NS, MAX_RATE_INTERVAL_NS)
-    entry_interval_ns = max(hold_ns - MIN_REPORT_INTERVAL_NS, rate_interval_ns, MIN_ENTRY_INTERVAL_NS)
+    entry_interval_ns = max(hold_ns - MIN_REPORT_INTERVAL_NS, compute_prompt_interval_ns(0, program_count))
     return ShardPacing(interval_ns, hold_ns, entry_interval_ns)
 
 
-def compute_report_delay_ns(report_interval_ns: int, term_age_ns: int) -> int:
-    """Return the time until a worker seals its next report. `term_age_ns` is the log time since its leader's start."""
+def compute_prompt_interval_ns(commit_latency_ns: int, program_count: int) -> int:
+    """Return the shortest time between an entry and a later one that a prompt run waits for.
+
+    A leader, follower or disk that is short of time commits slowly, and so gets fewer entries.
+    """
+    rate_interval_ns = min((program_count - IDLE_PROGRAM_COUNT) * ENTRY_INTERVAL_PER_PROGRAM_NS, MAX_RATE_INTERVAL_NS)
+    return max(commit_latency_ns // 2, rate_interval_ns, MIN_ENTRY_INTERVAL_NS)
+
+
+def compute_report_delay_ns(report_interval_ns: int, network_time_ns: int, shard: int) -> int:
+    """Return the time until a worker sends its next report to `shard`."""
     if report_interval_ns < MAX_REPORT_INTERVAL_NS:
         return report_interval_ns
-    return report_interval_ns - term_age_ns % report_interval_ns
+    phase_ns = shard % ROUND_PHASE_COUNT * report_interval_ns // ROUND_PHASE_COUNT
+    return report_interval_ns - (network_time_ns - phase_ns) % report_interval_ns
+
+
+def is_prompt_run(total_operation_count: int, has_barriers: bool) -> bool:
+    """Return whether the waits for reports and entries would be much of a run's time, so that it skips them."""
+    return has_barriers or total_operation_count <= FULL_RUN_OPERATION_COUNT
 
 
 def compute_renewal_interval_ns(report_interval_ns: int) -> int:

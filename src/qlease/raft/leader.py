@@ -60,7 +60,7 @@ class Leader:
         # The first entry whose frame shows that the configuration is committed, once it is.
         is_committed = member.membership.configuration.index <= log.commit_index
         self._confirmation_index = self.first_index if is_committed else None
-        self._batch_ns = self._advanced_ns = self._resumed_ns = self._stall_end_ns = now_ns
+        self._entry_ns = self._batch_ns = self._advanced_ns = self._resumed_ns = self._stall_end_ns = now_ns
         self._successor: PeerProgress | None = None
         self._succession_deadline_ns = NEVER
         self._snapshot_ns: int | None = None
@@ -179,8 +179,8 @@ class Leader:
             self._due_ns = min(self._due_ns, max(self._batch_ns, now_ns))
         return self.replicate(now_ns) if now_ns >= self._due_ns else self._get_next_due_ns()
 
-    def end_batch_interval(self, now_ns: int) -> None:
-        self._batch_ns = min(self._batch_ns, now_ns)
+    def shorten_batch_interval(self, interval_ns: int) -> None:
+        self._batch_ns = min(self._batch_ns, self._entry_ns + interval_ns)
 
     def prepare_snapshot(self, now_ns: int) -> bool:
         """Warn the followers that creating a snapshot will stall this process. Return True once the warning is out."""
@@ -373,5 +373,6 @@ class Leader:
         log.append(
             Entry(member.term, member.clock.read_leader_time(), commands, proposals.split_offset > 0, configuration)
         )
+        self._entry_ns = now_ns
         # A full entry is not worth waiting for a larger one.
         self._batch_ns = now_ns + (0 if proposals.waiting else self.batch_interval_ns)

@@ -150,10 +150,10 @@ class Replica(Member):
         if self._leader is not None:
             self._leader.batch_interval_ns = interval_ns
 
-    def end_batch_interval(self) -> None:
-        """Let the waiting proposals enter the log now. The next interval begins with their entry."""
+    def shorten_batch_interval(self, interval_ns: int) -> None:
+        """Let the next entry follow the last one after at most `interval_ns`."""
         if self._leader is not None:
-            self._leader.end_batch_interval(self.environment.read_clock())
+            self._leader.shorten_batch_interval(interval_ns)
 
     def transfer_leadership(self, peer: str | None = None) -> bool:
         """Start handing leadership to `peer`, by default to any other voter. Return whether one is eligible."""

@@ -1,7 +1,4 @@
-"""Appends a controller's heralds and an executor's finished operations to the open reports of their shards."""
-
-from collections.abc import Iterator
-from functools import partial
+"""Queues a controller's heralds and an executor's finished operations for the reports of their shards."""
 
 import numpy as np
 
@@ -9,10 +6,10 @@ from qlease.devices.host import DeviceHost
 from qlease.devices.kernel import tables
 from qlease.devices.kernel.execution import CORRECTION_BIT
 from qlease.devices.kernel.memory import view_bytes
-from qlease.devices.kernel.tables import Records
-from qlease.devices.open_report import ROW_TYPE, OpenReport
+from qlease.devices.kernel.tables import NEVER_NS, Records
+from qlease.devices.open_report import ROW_TYPE
+from qlease.devices.pending_rows import ExecutorRows
 from qlease.devices.region.grouping import group_rows, select_rows, sort_rows
-from qlease.devices.shard_session import ShardSession
 from qlease.devices.trace import LocalTrace
 from qlease.protocol.herald_copies import HeraldCopy
 from qlease.protocol.report_codec import ROW, RowKind
@@ -27,17 +24,19 @@ def report_heralds(host: DeviceHost, records: Records) -> list[HeraldCopy]:
     for field in ("run", "key", "kind", "value", "position", "link", "sequence", "storage_ns"):
         rows[field] = records[field]
     rows["time_us"] = times_ns // 1000
+    if host.layout.settings.is_pooling:
+        # The turn's reservations follow its rows, and must be in the same report as the aborts of their attempts.
+        times_ns.fill(times_ns.max())
     is_herald, copies = records["kind"] <= RowKind.LOST_HERALD, []
-    heralds, ends = (select_rows(rows, mask).tobytes() for mask in (is_herald, ~is_herald))
-    herald_counts, herald_start = is_herald.cumsum(), 0
+    heralds, herald_counts, herald_start = view_bytes(rows).compress(is_herald).tobytes(), is_herald.cumsum(), 0
+    due_ns = times_ns + host.executor_rows.delays_ns.take(records["run"] % host.layout.shard_count)
     for shard, start, stop in groups:
-        session, last_ns, herald_stop = host.sessions[shard], times_ns.item(stop - 1), herald_counts.item(stop - 1)
-        end_rows = ends[ROW.size * (start - herald_start) : ROW.size * (stop - herald_stop)]
-        due_ns = min(times_ns.item(start), last_ns - host.pacing.report_wait_ns)
-        session.queue_rows(partial(session.append_end_rows, end_rows, last_ns), due_ns)
-        if herald_rows := heralds[ROW.size * herald_start : ROW.size * herald_stop]:
-            copies.append(session.add_heralds(shard, herald_rows, last_ns // 1000))
-        herald_start = herald_stop
+        herald_stop = herald_counts.item(stop - 1)
+        herald_rows, herald_start = heralds[ROW.size * herald_start : ROW.size * herald_stop], herald_stop
+        copy = host.sessions[shard].add_controller_rows(rows[start:stop], due_ns[start:stop], herald_rows)
+        if herald_rows:
+            copies.append(copy)
+    _request_prompt_reports(host, records["run"], times_ns)
     return copies
 
 
@@ -54,31 +53,35 @@ def report_local_rows(host: DeviceHost, rows: Records) -> None:
 
 def report_steps(host: DeviceHost, steps: Records) -> None:
     """Report completed `STEP` records, whose `due_ns` and `age_ns` are final."""
+    pending, offset_ns = host.executor_rows, host.events.offset_ns
     if (has_frame := steps["frame_value"] != 0).any():
         framed = select_rows(steps, has_frame)
         frames = np.stack((_compute_operation_ids(framed), framed["frame_value"]), axis=1)
-        for session, indices in _select_shards(host, framed["run"]):
-            session.report.frame_rows += frames[indices].tobytes()
+        pending.add_rows("frame_rows", framed["run"], framed["due_ns"] - offset_ns, frames)
     if (is_local := steps["kind"] == tables.LOCAL_STEP).any():
         local, steps = select_rows(steps, is_local), select_rows(steps, ~is_local)
         _report_local_operations(host, _compute_operation_ids(local), local["finished_ns"], local["due_ns"])
         if host.is_tracing:
             for run, key, end_ns, known_ns in local[["run", "key", "finished_ns", "due_ns"]].tolist():
                 _trace_local_operations(host, run, [key >> ATTEMPT_BITS], [end_ns], known_ns)
-    rows = _build_rows(steps, host.events.offset_ns)
-    for session, indices in _select_shards(host, rows["run"]):
-        session.append_end_rows(view_bytes(rows)[indices].tobytes(), 1000 * int(rows["time_us"][indices].max()))
+    rows = _build_rows(steps, offset_ns)
+    runs, times_ns = rows["run"], 1000 * rows["time_us"]
+    pending.add_rows("end_rows", runs, times_ns, rows)
+    _request_prompt_reports(host, runs, times_ns)
     if relaxing_runs := _list_relaxing_runs(host):
-        ends = select_rows(steps, (steps["kind"] == tables.END_STEP) & np.isin(steps["run"], relaxing_runs))
-        for session, indices in _select_shards(host, ends["run"]):
-            _report_declared_times(session.report, ends[indices])
+        is_selected = (steps["kind"] == tables.END_STEP) & np.isin(runs, relaxing_runs)
+        _report_declared_times(pending, select_rows(steps, is_selected), times_ns[is_selected])
 
 
-def _select_shards(host: DeviceHost, runs: Records) -> Iterator[tuple[ShardSession, Records]]:
-    """Yield the session of each shard that has some of `runs`, with their indices."""
-    shards = runs % host.layout.shard_count
-    for shard in np.bincount(shards).nonzero()[0].tolist():
-        yield host.sessions[shard], (shards == shard).nonzero()[0]
+def _request_prompt_reports(host: DeviceHost, runs: Records, times_ns: Records) -> None:
+    """Have the rows of each of `host.prompt_runs` reported at the latest of their `times_ns`."""
+    if host.prompt_runs:
+        numbers = np.array([*sorted(host.prompt_runs), np.iinfo(np.int64).max])
+        indices, latest_ns = numbers.searchsorted(runs), np.full(len(numbers), -NEVER_NS)
+        is_prompt = numbers.take(indices) == runs
+        np.maximum.at(latest_ns, indices[is_prompt], times_ns[is_prompt])
+        for index in (latest_ns > -NEVER_NS).nonzero()[0].tolist():
+            host.runs[number := numbers.item(index)].session.request_report(number, latest_ns.item(index))
 
 
 def _compute_operation_ids(steps: Records) -> Records:
@@ -90,13 +93,13 @@ def _report_local_operations(host: DeviceHost, ids: Records, ends_ns: Records, k
     """`known_ns` has the time at which each operation's result is known, which is after its end if it flips a bit."""
     offset_ns, rows = host.events.offset_ns, np.empty((len(ids), 2), np.int64)
     rows[:, 0], rows[:, 1] = ids, ends_ns - offset_ns
-    for session, indices in _select_shards(host, ids >> NUMBER_BITS):
-        session.report.local_rows += rows.take(indices, axis=0).tobytes()
-        session.latest_ns = max(session.latest_ns, int(known_ns[indices].max()) - offset_ns)
+    runs, times_ns = ids >> NUMBER_BITS, known_ns - offset_ns
+    host.executor_rows.add_rows("local_rows", runs, times_ns, rows)
+    _request_prompt_reports(host, runs, times_ns)
     if relaxing_runs := _list_relaxing_runs(host):
-        declared_rows = np.stack((ids, ends_ns, np.zeros_like(ids)), axis=1)[np.isin(ids >> NUMBER_BITS, relaxing_runs)]
-        for session, indices in _select_shards(host, declared_rows[:, 0] >> NUMBER_BITS):
-            session.report.declared_local_rows += declared_rows[indices].tobytes()
+        is_relaxing = np.isin(runs, relaxing_runs)
+        declared_rows = np.stack((ids, ends_ns, np.zeros_like(ids)), axis=1)[is_relaxing]
+        host.executor_rows.add_rows("declared_local_rows", runs[is_relaxing], times_ns[is_relaxing], declared_rows)
 
 
 def _list_relaxing_runs(host: DeviceHost) -> list[int]:
@@ -123,10 +126,12 @@ def _build_rows(steps: Records, offset_ns: int) -> Records:
     return rows
 
 
-def _report_declared_times(report: OpenReport, ends: Records) -> None:
+def _report_declared_times(pending: ExecutorRows, ends: Records, times_ns: Records) -> None:
     """The controller has already left its pauses out of `ready_ns`."""
-    ids, measured_ns = _compute_operation_ids(ends), ends["finished_ns"]
+    ids, runs, measured_ns = _compute_operation_ids(ends), ends["run"], ends["finished_ns"]
     is_last = ends["position"] > 0
-    report.declared_end_rows += np.stack((ids, measured_ns, ends["ready_ns"]), axis=1).tobytes()
-    report.end_time_rows += np.stack((ids, measured_ns * ~is_last, measured_ns * is_last), axis=1).tobytes()
-    report.swap_time_rows += np.stack((ids, np.maximum(ends["ready_ns"], ends["swap_bits_ns"])), axis=1).tobytes()
+    end_times = np.stack((ids, measured_ns * ~is_last, measured_ns * is_last), axis=1)
+    swap_times = np.stack((ids, np.maximum(ends["ready_ns"], ends["swap_bits_ns"])), axis=1)
+    pending.add_rows("declared_end_rows", runs, times_ns, np.stack((ids, measured_ns, ends["ready_ns"]), axis=1))
+    pending.add_rows("end_time_rows", runs, times_ns, end_times)
+    pending.add_rows("swap_time_rows", runs, times_ns, swap_times)

@@ -14,7 +14,7 @@ from qlease.ledger.state.commands import ConfirmCommit, Sweep, encode_command
 from qlease.ledger.state.machine import LedgerState
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.node import Environment
-from qlease.protocol.pacing import BUSIEST_PACING, ShardPacing, choose_pacing
+from qlease.protocol.pacing import BUSIEST_PACING, ShardPacing, choose_pacing, compute_prompt_interval_ns
 from qlease.raft.replica import Replica
 
 # A log entry takes at most this many bytes of uncompressed reports, which a fast core joins in about 10 ms.
@@ -26,11 +26,8 @@ MAX_UNAPPLIED_BATCH_COUNT: Final = 3
 # The limit on unapplied reports until a new leader has measured its speed.
 INITIAL_UNAPPLIED_BYTES: Final = 8 << 10
 LATENCY_SAMPLE_COUNT: Final = 16
-# With so few runs, the reports of a program's last operations are not held.
-MAX_IDLE_RUN_COUNT: Final = 2
-FINAL_OPERATION_COUNT: Final = 128
-# A batch follows the end of a round of reports by this time, so the next round may end that much later and stay whole.
-ROUND_MARGIN_NS: Final = 10 * MILLISECOND
+# In `BUSIEST_PACING`, a batch waits this long for the rest of a round of reports.
+ROUND_DURATION_NS: Final = 12 * MILLISECOND
 # For at least this long, a new leader logs as promptly as an idle one, because reports and requests have waited for it.
 RECOVERY_NS: Final = 250 * MILLISECOND
 # Most of a leader's time is a cost per batch. So once it applies entries for more than this share of its time, which is
@@ -51,7 +48,7 @@ class ReportBatcher:
         self._replica = replica
         self._state = state
         self.queue = ReportQueue(environment.read_clock, lambda worker: worker in state.layout.generator_workers)
-        self.has_backlog = False
+        self.has_backlog = self._is_batch_awaited = False
         self._confirmations: list[bytes] = []
         self.applied_bytes = self._proposed_bytes = self.latency_ns = self._confirmed_us = 0
         self._max_unapplied_bytes: float = INITIAL_UNAPPLIED_BYTES
@@ -67,11 +64,12 @@ class ReportBatcher:
         """The time at which the held reports are to be proposed, if the log has capacity for them."""
         if not (self.queue and self._has_capacity()):
             return None
-        if self.has_backlog or self.queue.byte_count >= self._get_max_batch_bytes() or self._is_finishing():
+        if self.has_backlog or self.queue.byte_count >= self._get_max_batch_bytes():
             return self.proposed_ns
-        due_ns, end_ns = self.proposed_ns + self.pacing.hold_ns, self.queue.round_end_ns
-        is_round_complete = self.pacing == BUSIEST_PACING and end_ns > self.proposed_ns
-        return min(due_ns, end_ns + ROUND_MARGIN_NS) if is_round_complete else due_ns
+        due_ns = self.proposed_ns + self.pacing.hold_ns
+        if self.pacing == BUSIEST_PACING:
+            due_ns = max(due_ns, self.queue.filled_ns + ROUND_DURATION_NS)
+        return min(due_ns, self.proposed_ns + 2 * self._prompt_interval_ns) if self._is_batch_awaited else due_ns
 
     @property
     def backlog_ns(self) -> int:
@@ -80,13 +78,22 @@ class ReportBatcher:
         return round(self.queue.byte_count / self._max_unapplied_bytes * MAX_UNAPPLIED_NS) if is_measured else 0
 
     def update_pacing(self, run_count: float, worker_count: int, program_count: int = 0) -> ShardPacing:
-        self.queue.worker_count = worker_count
         run_count *= min(max(self._update_apply_share() / TARGET_APPLY_SHARE, 1), MAX_RUN_FACTOR)
         self.pacing = choose_pacing(run_count, worker_count, self.latency_ns, program_count)
         if self._environment.read_clock() < self._recovered_ns:
             self.pacing = choose_pacing(0, 0, 0)._replace(report_interval_ns=self.pacing.report_interval_ns)
         self._replica.set_batch_interval(self.pacing.entry_interval_ns)
+        prompt_interval_ns = compute_prompt_interval_ns(self.latency_ns, program_count)
+        self._prompt_interval_ns = min(prompt_interval_ns, self.pacing.entry_interval_ns)
         return self.pacing
+
+    def request_batch(self) -> None:
+        """Propose the held reports two of `compute_prompt_interval_ns` after the last batch, since a join costs more."""
+        self._is_batch_awaited = bool(self.queue)
+
+    def request_entry(self) -> None:
+        """Log the proposed commands as soon as `compute_prompt_interval_ns` allows."""
+        self._replica.shorten_batch_interval(self._prompt_interval_ns)
 
     def record_commit(self) -> None:
         """Note the present time as that of the commit of the applied entries, if they made a pair or a run final."""
@@ -124,8 +131,9 @@ class ReportBatcher:
         self.proposed_ns = self._environment.read_clock()
         self.propose_reports()
         self._replica.propose(encode_command(sweep), self._record_latency)
-        if self.pacing == BUSIEST_PACING:
-            self._replica.end_batch_interval()
+        if self.pacing == BUSIEST_PACING or self._is_batch_awaited:
+            self._replica.shorten_batch_interval(0)
+        self._is_batch_awaited = False
 
     def _update_apply_share(self) -> float:
         """The entries of a backlog are full already, and later reports would only delay its end. It does not count."""
@@ -135,14 +143,6 @@ class ReportBatcher:
             busy_ns = self._apply_share * APPLY_SHARE_WINDOW_NS + apply_ns - last_apply_ns
             self._apply_share = busy_ns / (APPLY_SHARE_WINDOW_NS + clock_ns - last_clock_ns)
         return self._apply_share
-
-    def _is_finishing(self) -> bool:
-        """Return whether the shard is nearly idle, and a report may be the last of its program."""
-        programs = self._state.live_runs.values()
-        return len(programs) <= MAX_IDLE_RUN_COUNT and any(
-            program.compiled.demand.operation_count - program.record.progress.committed_count <= FINAL_OPERATION_COUNT
-            for program in programs
-        )
 
     def _get_max_batch_bytes(self) -> float:
         return MAX_BATCH_BYTES * (LATE_BATCH_SHARE if self._replica.load_grace_ns else 1)

@@ -52,6 +52,7 @@ MAX_EARLY_REPORT_BYTES = 1 << 16
 
 
 _heartbeat_decoder = msgspec.msgpack.Decoder(Heartbeat)
+_run_decoder = msgspec.msgpack.Decoder(int)
 
 
 class _Contact:
@@ -104,6 +105,8 @@ class LeaseService:
         self._stall_check_ns = self._ticked_ns
         self._network_lag = NetworkLag()
         self._extended_ns: dict[int, int] = {}
+        # By prompt run, the workers with rows of it that have sent no `Kind.RUN_REPORTED` yet.
+        self._unreported_workers: dict[int, set[int]] = {}
         self._load_layout()
         self.batcher = ReportBatcher(environment, replica, state)
         self.window = CongestionWindow(state.testbed)
@@ -183,6 +186,20 @@ class LeaseService:
             reports, contact.early_reports = contact.early_reports, {}
             for _, early_payload in sorted(reports.items()):
                 self.handle_report(early_payload)
+
+    def handle_reported_run(self, worker: int, payload: bytes) -> None:
+        """Take a `Kind.RUN_REPORTED`. Once each worker with rows of the run has sent one, a batch may complete it."""
+        run, layout = _run_decoder.decode(memoryview(payload)[1:]), self._state.layout
+        if (program := self._state.live_runs.get(run)) is None or (placement := program.record.placement) is None:
+            return
+        if run not in self._unreported_workers:
+            processors = placement.collect_processors()
+            self._unreported_workers[run] = {layout.processor_workers[processor] for processor in processors}
+            if program.compiled.demand.edges:
+                self._unreported_workers[run].add(layout.get_run_controller(processors))
+        self._unreported_workers[run].discard(worker)
+        if not self._unreported_workers[run]:
+            self.batcher.request_batch()
 
     def handle_heartbeat(self, worker: int, payload: bytes) -> None:
         heartbeat = _heartbeat_decoder.decode(memoryview(payload)[1:])
@@ -293,6 +310,7 @@ class LeaseService:
         live_runs = self._state.live_runs
         self._plans.remove_ended_runs()
         self._extended_ns = {run: time_ns for run, time_ns in self._extended_ns.items() if run in live_runs}
+        self._unreported_workers = {run: item for run, item in self._unreported_workers.items() if run in live_runs}
         self._programs_by_worker = {}
         for program in self._state.programs.values():
             for worker in self._list_awaited_workers(program):

@@ -4,7 +4,6 @@ from collections import OrderedDict, deque
 from collections.abc import Callable
 from typing import NamedTuple
 
-from qlease.protocol.pacing import MAX_HOLD_NS
 from qlease.protocol.report_codec import CONTROLLER_REPORT_PART_COUNT, count_report_bytes
 
 
@@ -20,15 +19,14 @@ class ReportQueue:
 
     An operation commits only with the reports of all its workers, and each worker resends its backlog in one burst.
     A controller's turn has as many reports as it splits one into.
-    `round_end_ns` is the last time at which the reports of `worker_count` workers had arrived within `MAX_HOLD_NS`.
+    `filled_ns` is the last time at which a report arrived in the empty queue.
     """
 
     def __init__(self, read_clock: Callable[[], int], is_controller: Callable[[int], bool]) -> None:
-        self.byte_count = self.worker_count = self._turn_report_count = 0
+        self.byte_count = self._turn_report_count = 0
         self._is_controller = is_controller
         self._read_clock = read_clock
-        self.round_end_ns = self._round_start_ns = read_clock()
-        self._round_workers: set[int] = set()
+        self.filled_ns = read_clock()
         self._reports: OrderedDict[int, deque[QueuedReport]] = OrderedDict()
 
     def __bool__(self) -> bool:
@@ -36,13 +34,10 @@ class ReportQueue:
 
     def push_report(self, worker: int, payload: bytes) -> None:
         report = QueuedReport(payload, count_report_bytes(payload))
+        if not self._reports:
+            self.filled_ns = self._read_clock()
         self._reports.setdefault(worker, deque()).append(report)
         self.byte_count += report.byte_count
-        if (now_ns := self._read_clock()) - self._round_start_ns > MAX_HOLD_NS:
-            self._round_start_ns, self._round_workers = now_ns, set()
-        self._round_workers.add(worker)
-        if len(self._round_workers) == self.worker_count:
-            self.round_end_ns = now_ns
 
     def pop_report(self) -> QueuedReport:
         worker, reports = self._reports.popitem(last=False)
