@@ -11,6 +11,7 @@ from typing import Final
 
 from qlease.model.time_units import SECOND
 from qlease.protocol.outage import describe_group_outage
+from qlease.raft.health.choice import ElectionCause
 from qlease.raft.member import Member
 from qlease.raft.messages import VoteReply, VoteRequest
 from qlease.raft.replication.detached_replication import LogExtender
@@ -41,6 +42,8 @@ class Election:
 
     def __init__(self, member: Member) -> None:
         self.grants: dict[str, VoteReply] = {}
+        # Why this replica campaigns, or would.
+        self.cause: ElectionCause = "start"
         self.extender = LogExtender(member)
         self._member = member
         self._request: VoteRequest | None = None
@@ -72,6 +75,7 @@ class Election:
         now_ns = self._member.environment.read_clock()
         self._request, self._failure_count, self._leader, self._grace_ns = None, 0, leader, grace_ns
         self._may_drain_inbox = self._may_defer = True
+        self.cause = "silence"
         self._disk_wait_start_ns = self._diagnosis_ns = NEVER
         self._leader_valid_ns = now_ns + grace_ns + self._member.election_timeout_ns * 2 // 3
         # This replica still supports the campaign of one that does not stall.
@@ -81,10 +85,10 @@ class Election:
         if self._leader is not None:
             self.record_leader_contact(self._leader, self._grace_ns)
 
-    def record_departure(self, peer: str, delay_ns: int = 0) -> None:
+    def record_departure(self, peer: str, cause: ElectionCause = "disconnection", delay_ns: int = 0) -> None:
         """If `peer` is the leader, skip the timeout. The first rank still gives the others time to notice."""
         if peer == self._leader:
-            self._leader, self._leader_valid_ns = None, 0
+            self._leader, self._leader_valid_ns, self.cause = None, 0, cause
             self._shorten_timer(delay_ns + self._step_ns // 4 + self._draw_rank_delay(peer))
 
     def campaign_now(self) -> None:
@@ -146,8 +150,8 @@ class Election:
             self._start_pre_vote(now_ns)
         return min(self._deadline_ns, self._resend_requests(now_ns))
 
-    def start_vote(self) -> None:
-        member = self._member
+    def start_vote(self, cause: ElectionCause | None = None) -> None:
+        member, self.cause = self._member, cause or self.cause
         if member.is_blank:
             member.storage.update_superblock(status=Status.MEMBER)
         member.log.save_vote(Vote(member.term + 1, member.name))
@@ -160,7 +164,7 @@ class Election:
         own_log, candidate_log = log.get_entry_id(log.last_index), (request.last_term, request.last_index)
         if request.is_pre_vote:
             if request.term >= member.term:
-                self.record_departure(sender, self._step_ns)
+                self.record_departure(sender, "no_quorum", self._step_ns)
             self._answer_pre_vote(sender, request, is_leading)
             if not (is_leading or self.has_live_leader()):
                 self.extender.offer_entries(sender, candidate_log, request.commit_index)

@@ -8,6 +8,7 @@ import msgspec
 from qlease.protocol.copies import NO_ENTRY, DiskCopy, EntryId, merge_commits
 from qlease.protocol.node import Environment, Kind, encode_payload
 from qlease.protocol.quorum import is_majority, proves_complete
+from qlease.raft.health.load import LoadMeter
 from qlease.raft.health.stalls import StallHistory
 from qlease.raft.log_clock import LogClock
 from qlease.raft.membership import Membership
@@ -52,6 +53,7 @@ class Member:
         # Transfers have stored the rows up to this version.
         self.transferred_index = 0
         self.stalls = StallHistory(election_timeout_ns)
+        self.load = LoadMeter()
         self._has_recovered = False
         if storage.is_current:
             self._become_voter()

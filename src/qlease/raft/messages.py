@@ -173,7 +173,7 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
     write_ns: int = 0
     # For how long its disk has been behind the commits.
     storage_lag_ns: int = 0
-    # The length of the stalls that its process keeps having.
+    # The length of the stalls that its process keeps having, or would have under the leader's load.
     stall_ns: int = 0
     # By voter, the round trip of a query.
     delays_ns: dict[str, int] = {}

@@ -1,6 +1,7 @@
 """A Raft replica without I/O of its own. docs/consensus.md describes the protocol."""
 
 import logging
+from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Final
 
@@ -60,6 +61,8 @@ class Replica(Member):
         self.delta_state_machine: DeltaStateMachine | None = None
         # The elapsed time of applying entries, since the start of the process.
         self.apply_time_ns = 0
+        # The elections that this process has won, by `ElectionCause`.
+        self.election_counts = Counter[str]()
         self._election = Election(self)
         self.health = HealthMonitor(self, self._election.start_vote)
         self._snapshotter = Snapshotter(self)
@@ -303,7 +306,7 @@ class Replica(Member):
             self._follower.handle_detached_append(message)
             self.handle_partial_message(sender)
         elif self.is_voter:
-            self._election.start_vote()
+            self._election.start_vote(self.health.get_transfer_cause())
 
     def _leave_role(self, reason: str, follower: Follower | None = None) -> None:
         leader, self._leader, self._follower = self._leader, None, follower
@@ -321,6 +324,7 @@ class Replica(Member):
         if (reason := leader.find_step_down_reason(now_ns)) is not None:
             self._leave_role(reason)
             if reason == NO_QUORUM:
+                self._election.cause = "no_quorum"
                 self._election.campaign_now()
         elif leader.advance_leadership_transfer(now_ns):
             self._leave_role("it has transferred leadership")
@@ -344,7 +348,8 @@ class Replica(Member):
         self.record_first_leader()
         self._leader = Leader(self, self._snapshotter, self._election.grants, self._batch_interval_ns)
         self._election.abandon_campaign()
-        _logger.info("%s leads term %d", self.name, self.term)
+        self.election_counts[self._election.cause] += 1
+        _logger.info("%s leads term %d, cause: %s", self.name, self.term, self._election.cause)
         return NEVER
 
     def _apply_entries(self, start_ns: int) -> bool:
@@ -365,6 +370,7 @@ class Replica(Member):
                 if (delta := deltas.adopt_delta()) is not None:
                     # A restart would apply these entries.
                     self._snapshotter.apply_time_ns += delta.apply_time_ns
+                    self.load.add_apply_time(start_ns, delta.apply_time_ns)
                     return applier.applied_index < log.applicable_index
                 if deltas.is_waiting(start_ns):
                     return False
@@ -376,6 +382,7 @@ class Replica(Member):
             byte_count = log.count_bytes(index - 1, index)
             # The limit keeps a pause of the process out of the estimate.
             self.apply_cost.add_entry(byte_count, min(duration_ns, self.election_timeout_ns))
+            self.load.add_apply_time(start_ns, min(duration_ns, self.election_timeout_ns // 2))
             if self._leader is not None:
                 if self._leader.deltas is not None:
                     self._leader.deltas.add_entry(start_ns, byte_count, duration_ns, grace_ns)

@@ -65,6 +65,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     is_replaying: bool = False
     storage: StorageStatus | None = None
     membership: MembershipStatus | None = None
+    # The elections that its process has won, by cause.
+    election_counts: dict[str, int] = {}
 
 
 class ReplicatedService:
@@ -265,6 +267,7 @@ class ReplicatedService:
             replica.is_replaying,
             self._build_storage_status(),
             replica.describe_membership(),
+            replica.election_counts,
         )
 
     def _build_storage_status(self) -> StorageStatus | None:

@@ -3,7 +3,7 @@
 import enum
 import math
 from collections.abc import Mapping, Sequence
-from typing import Final, NamedTuple
+from typing import Final, Literal, NamedTuple
 
 from qlease.protocol.quorum import count_majority, is_majority
 from qlease.raft.messages import Health
@@ -11,6 +11,11 @@ from qlease.storage.job_queue import NEVER
 
 # A latency is clearly better than another that exceeds this multiple of it by more than the election timeout.
 MIN_SPEEDUP: Final = 4
+
+# docs/consensus.md explains each.
+ElectionCause = Literal[
+    "start", "silence", "disconnection", "no_quorum", "slow_commits", "reach", "disk", "preference", "transfer"
+]
 
 
 class Reason(enum.Enum):
@@ -20,6 +25,14 @@ class Reason(enum.Enum):
     REACH = "reaches fewer nodes"
     DISK = "has a slow or failing disk"
     PREFERENCE = "is not the preferred leader"
+
+
+ELECTION_CAUSES: Final[dict[Reason, ElectionCause]] = {
+    Reason.COMMITS: "slow_commits",
+    Reason.REACH: "reach",
+    Reason.DISK: "disk",
+    Reason.PREFERENCE: "preference",
+}
 
 
 class Choice(NamedTuple):

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import Final
 
 from qlease.model.time_units import SECOND
-from qlease.raft.health.choice import MIN_SPEEDUP, Choice, Reason, choose_leader
+from qlease.raft.health.choice import ELECTION_CAUSES, MIN_SPEEDUP, Choice, ElectionCause, Reason, choose_leader
 from qlease.raft.member import BULK_STALL_FACTOR, Member
 from qlease.raft.messages import Append, Health, HealthQuery, HealthReply, TransferRequest
 from qlease.storage.job_queue import NEVER
@@ -40,7 +40,7 @@ class _Link:
 class HealthMonitor:
     """`probed_nodes` has whether each dependency under suspicion has answered. A service probes the others."""
 
-    def __init__(self, member: Member, start_vote: Callable[[], None]) -> None:
+    def __init__(self, member: Member, start_vote: Callable[[ElectionCause], None]) -> None:
         self.probed_nodes: dict[str, bool] = {}
         self._member = member
         self._start_vote = start_vote
@@ -57,12 +57,19 @@ class HealthMonitor:
         self._candidacy_due_ns = self._preference_due_ns = self._preferred_survey_end_ns = 0
         # The exponent of this replica's backoff from taking over as the preferred leader, and when it last did.
         self._preference_count, self._preferred_ns = 0, -NEVER
+        # Why it has asked for a transfer at `_preferred_ns`, and whether this process has led and been replaced.
+        self._transfer_reason, self._has_led = Reason.PREFERENCE, False
         # By leader that this replica has replaced for slow commits: how often, and until when that counts.
         self._slow_leaders: dict[str, tuple[int, int]] = {}
 
     @property
     def is_surveying(self) -> bool:
         return self._member.environment.read_clock() < self._survey_end_ns
+
+    def get_transfer_cause(self) -> ElectionCause:
+        """Return why the leader hands over to this replica."""
+        is_requested = self._member.environment.read_clock() - self._preferred_ns < self._member.election_timeout_ns
+        return ELECTION_CAUSES[self._transfer_reason] if is_requested else "transfer"
 
     def request_survey(self) -> None:
         self._request_end_ns = self._member.environment.read_clock() + SURVEY_FACTOR * self._member.election_timeout_ns
@@ -117,7 +124,7 @@ class HealthMonitor:
             symptom_ns = 0 if leader is None else max(now_ns - self._append_ns, self._append_delay_ns)
         if symptom_ns > timeout_ns:
             self.request_survey()
-        if not is_current or member.name != member.preferred_leader:
+        if not is_current or member.name != member.preferred_leader or self._is_return_postponed(now_ns):
             self._delay_preference(now_ns)
         elif now_ns >= self._preference_due_ns:
             self._delay_preference(now_ns)
@@ -136,11 +143,21 @@ class HealthMonitor:
     def _change_leader(self, leader: str | None, now_ns: int) -> None:
         member = self._member
         if self._leader == member.name:
+            self._has_led = True
             has_lasted = now_ns - self._preferred_ns > _MEMORY_FACTOR * member.election_timeout_ns
             self._preference_count = 0 if has_lasted else min(self._preference_count + 1, _MAX_BACKOFF_EXPONENT)
             if member.stalls.compute_grace_ns(now_ns):
                 self._preference_count = max(self._preference_count, _STALLING_BACKOFF_EXPONENT)
         self._leader, self._chosen_since_ns, self._links = leader, NEVER, {}
+
+    def _is_return_postponed(self, now_ns: int) -> bool:
+        """Under load a change of leader stops every run, and a host that has lost the leadership may lose it again.
+
+        A restarted replica still returns, and so does any whose substitute is saturated. Otherwise the leaders of
+        several groups would collect on one host.
+        """
+        member = self._member
+        return self._has_led and member.load.is_loaded(now_ns) and not self._grace_ns >= member.max_load_grace_ns > 0
 
     def _delay_preference(self, now_ns: int) -> None:
         self._preference_due_ns = now_ns + (RETRY_FACTOR * self._member.election_timeout_ns << self._preference_count)
@@ -168,7 +185,8 @@ class HealthMonitor:
             self._is_candidate and member.name in member.membership.list_target(),
             member.log.jobs.measure_latency_ns(now_ns) if member.is_voter else NEVER,
             self._measure_storage_lag_ns(now_ns),
-            member.compute_stall_grace_ns(),
+            # The steps of a loaded leader would be as long here.
+            max(member.compute_stall_grace_ns(), self._grace_ns * member.load.is_loaded(now_ns)),
             delays_ns,
             self.probed_nodes,
             [name for name, (_, end_ns) in self._slow_leaders.items() if end_ns > now_ns],
@@ -224,9 +242,9 @@ class HealthMonitor:
         if reason is Reason.COMMITS:
             count = min(self._slow_leaders.get(leader, (-1, 0))[0] + 1, _MAX_BACKOFF_EXPONENT)
             self._slow_leaders[leader] = count, now_ns + (_MEMORY_FACTOR * member.election_timeout_ns << count)
-            self._start_vote()
+            self._start_vote(ELECTION_CAUSES[reason])
         else:
-            self._preferred_ns = now_ns
+            self._preferred_ns, self._transfer_reason = now_ns, reason
             member.send(leader, TransferRequest(member.term))
 
     def _send_queries(self, now_ns: int, padding_bytes: int) -> None:
