@@ -203,3 +203,35 @@ def test_group_with_a_long_election_timeout_elects_soon_after_its_last_start():
     group = Group(3, preferred_leader="a", election_timeout_ns=1500 * SECOND).start("a")
     group.run_for(500)
     assert group.start("b", "c").run_until(group.find_leader, 2000)
+
+
+def keep_loaded(group):
+    """Make every replica measure that a fifth of the time goes to applying entries."""
+    for process in group.processes.values():
+        process.replica.load.add_apply_time(process.read_clock(), 20 * MILLISECOND)
+    group.load_count -= 1
+    if group.load_count:
+        group.schedule(100 * MILLISECOND, lambda: keep_loaded(group))
+
+
+def test_deposed_preferred_leader_returns_only_after_the_load_has_ended():
+    group = Group(3, preferred_leader="a").start()
+    group.wait_for_convergence()
+    group.load_count = 200
+    keep_loaded(group)
+    stall_until_deposed(group)
+    assert not group.run_until(lambda: group["a"].replica.is_leader, 19_000)
+    assert group.run_until(lambda: group["a"].replica.is_leader, 15_000)
+    assert group["a"].replica.election_counts == {"start": 1, "preference": 1}
+    assert group["b"].replica.election_counts == {"silence": 1}
+
+
+def test_restarted_preferred_leader_returns_under_load():
+    group = Group(3, preferred_leader="a").start()
+    group.wait_for_convergence()
+    group.crash("a")
+    group.wait_for_leader()
+    group.start("a")
+    group.load_count = 200
+    keep_loaded(group)
+    assert group.run_until(lambda: group["a"].replica.is_leader, 10_000)

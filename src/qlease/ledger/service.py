@@ -644,6 +644,7 @@ class LedgerService(ReplicatedService):
 
     def _build_common_status(self) -> api.ShardStatus:
         state, now_ns = self.state, self.replica.read_log_time()
+        backlogs_s = self._leases.estimate_backlogs_s() if self._leases else {}
         return api.ShardStatus(
             leader=self.environment.name,
             revision=state.record.revision,
@@ -657,7 +658,7 @@ class LedgerService(ReplicatedService):
             free_disk_bytes=self.replica.get_min_free_bytes(),
             retention_s=state.record.retention_s,
             finished_ids=[key for key, record in state.record.programs.items() if record.finished_us is not None],
-            memory=self.queries.measure_memory(),
+            memory=msgspec.structs.replace(self.queries.measure_memory(), backlogs_s=backlogs_s),
             retention_version=state.record.retention_version,
             credential_version=max(state.record.min_credential_versions.values(), default=0),
             generation=state.layout.generation,

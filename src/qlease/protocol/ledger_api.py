@@ -448,11 +448,13 @@ class MemoryStatus(msgspec.Struct, frozen=True):
     """The memory that programs take in each replica of a shard, and how much they may take. None is unlimited.
 
     `user_bytes` covers the programs that exist, by user, and `upload_bytes` those being uploaded, by program ID.
+    While the leader is overloaded, `backlogs_s` has by user the time that it needs for the uncommitted operations.
     """
 
     budget_bytes: int | None = None
     user_bytes: dict[str, int] = {}
     upload_bytes: dict[str, int] = {}
+    backlogs_s: dict[str, float] = {}
 
 
 class ShardStatus(msgspec.Struct, frozen=True):

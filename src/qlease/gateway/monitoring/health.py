@@ -42,6 +42,7 @@ class ReplicaHealth(msgspec.Struct, frozen=True, kw_only=True):
     free_disk_bytes: int | None = None
     storage: StorageStatus | None = None
     wait_reason: str | None = None
+    election_counts: dict[str, int] = {}
 
 
 class SharedFetch(Generic[T]):
@@ -181,6 +182,7 @@ class HealthMonitor:
             is_leader=status.is_leader,
             is_voter=status.is_voter and not is_unwritable(status.storage),
             term=status.term,
+            election_counts=status.election_counts,
             applied_index=status.applied_index,
             free_disk_bytes=status.free_disk_bytes,
             storage=status.storage,

@@ -104,6 +104,11 @@ def _collect_replicas(replicas: Sequence[ReplicaHealth]) -> Iterator[Metric]:
     ):
         values = {replica.name: value for replica in replicas if (value := getattr(replica, field)) is not None}
         yield _build_gauge(f"replica_{name}", description, "replica", values)
+    elections = CounterMetricFamily("qlease_elections", "Elections that a replica won.", labels=["replica", "cause"])
+    for replica in replicas:
+        for cause, count in replica.election_counts.items():
+            elections.add_metric([replica.name, cause], count)
+    yield elections
 
 
 def _collect_throughput(status: ClusterStatus) -> Iterator[Metric]:

@@ -16,6 +16,7 @@ from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.node import Environment
 from qlease.protocol.pacing import BUSIEST_PACING, ShardPacing, choose_pacing, compute_prompt_interval_ns
 from qlease.raft.replica import Replica
+from qlease.raft.replication.apply_cost import ApplyCost
 
 # A log entry takes at most this many bytes of uncompressed reports, which a fast core joins in about 10 ms.
 MAX_BATCH_BYTES: Final = 1 << 20
@@ -26,6 +27,8 @@ MAX_UNAPPLIED_BATCH_COUNT: Final = 3
 # The limit on unapplied reports until a new leader has measured its speed.
 INITIAL_UNAPPLIED_BYTES: Final = 8 << 10
 LATENCY_SAMPLE_COUNT: Final = 16
+# `apply_cost` is the mean over about this many bytes of reports, so that a stall hardly changes it.
+COST_WINDOW_BYTES: Final = 8 << 20
 # In `BUSIEST_PACING`, a batch waits this long for the rest of a round of reports.
 ROUND_DURATION_NS: Final = 12 * MILLISECOND
 # For at least this long, a new leader logs as promptly as an idle one, because reports and requests have waited for it.
@@ -53,6 +56,7 @@ class ReportBatcher:
         self.applied_bytes = self._proposed_bytes = self.latency_ns = self._confirmed_us = 0
         self._max_unapplied_bytes: float = INITIAL_UNAPPLIED_BYTES
         self._apply_time_ns = replica.apply_time_ns
+        self.apply_cost = ApplyCost(COST_WINDOW_BYTES)
         self.proposed_ns = environment.read_clock()
         # The moving average of the share of time in `replica.apply_time_ns`, and its last sample with the clock.
         self._apply_share, self._apply_sample_ns = 0.0, (replica.apply_time_ns, self.proposed_ns)
@@ -165,6 +169,7 @@ class ReportBatcher:
             # The first sample replaces the guess.
             self._max_unapplied_bytes = byte_count * MAX_UNAPPLIED_NS / max(duration_ns, MILLISECOND)
         self.applied_bytes += byte_count
+        self.apply_cost.add_entry(byte_count, min(duration_ns, 2 * MAX_UNAPPLIED_NS))
         self._max_unapplied_bytes = (self._max_unapplied_bytes + byte_count) / (1 + duration_ns / MAX_UNAPPLIED_NS)
 
     def _record_latency(self, _: object) -> None:

@@ -7,6 +7,8 @@ rate and grows until the next backlog. Workers may be granted less than is commi
 P5 does not depend on this module. It prevents the rollbacks with which the sweep would otherwise keep that promise.
 """
 
+from collections import defaultdict
+from collections.abc import Iterable
 from typing import Final
 
 from qlease.ledger.state.program import Program
@@ -19,6 +21,8 @@ MAX_BACKLOG_NS: Final = 100 * MILLISECOND
 CYCLE_NS: Final = 400 * MILLISECOND
 # The next window is at most this share of the one that caused a backlog.
 DECREASE_FACTOR: Final = 0.7
+# But it is at least this share of what the leader serves in a cycle. A smaller one has no backlog that lasts.
+MIN_SERVED_SHARE: Final = 0.5
 # After n of these periods the window has doubled n * n times. After the last one, only the committed leases limit it.
 GROWTH_PERIOD_NS: Final = 2000 * MILLISECOND
 GROWTH_PERIOD_COUNT: Final = 3
@@ -45,6 +49,10 @@ class CongestionWindow:
         self.byte_count: float | None = None
 
     @property
+    def is_limited(self) -> bool:
+        return self.is_closed or self.byte_count is not None
+
+    @property
     def run_limit(self) -> int:
         if self.is_closed:
             return 0
@@ -69,7 +77,8 @@ class CongestionWindow:
             assert self._backlog_start is not None
             start_ns, start_bytes = self._backlog_start
             served_bytes = (applied_bytes - start_bytes) * self._cycle_ns / (now_ns - start_ns)
-            self.byte_count = min(served_bytes, DECREASE_FACTOR * (self.byte_count or float("inf")))
+            decreased_bytes = DECREASE_FACTOR * (self.byte_count or float("inf"))
+            self.byte_count = min(served_bytes, max(decreased_bytes, MIN_SERVED_SHARE * served_bytes))
             self._initial_bytes, self._period_count = self.byte_count, 0.0
         elif self.byte_count is not None:
             self._period_count += elapsed_ns / self._growth_period_ns / (SATURATED_SLOWDOWN if is_saturated else 1)
@@ -88,3 +97,15 @@ class CongestionWindow:
         program_bytes = estimate_report_bytes(demand.operation_count, demand.remote_operation_count)
         window = int(self.byte_count / run_count * demand.operation_count / program_bytes) + 1
         return min(record.rank_limit, record.progress.committed_count + window)
+
+
+def estimate_backlogs_s(programs: Iterable[Program], bytes_per_s: float) -> dict[str, float]:
+    """Return by user the time in which a leader applies the reports of the uncommitted operations of `programs`."""
+    backlogs_s: defaultdict[str, float] = defaultdict(float)
+    for program in programs:
+        if program.is_executing:
+            demand, record = program.compiled.demand, program.record
+            program_bytes = estimate_report_bytes(demand.operation_count, demand.remote_operation_count)
+            share = 1 - record.progress.committed_count / max(demand.operation_count, 1)
+            backlogs_s[record.user] += share * program_bytes / bytes_per_s
+    return dict(backlogs_s)

@@ -13,8 +13,8 @@ from itertools import takewhile
 import msgspec
 
 from qlease.ledger.finality import CATCH_UP_NS, compute_timeouts
-from qlease.ledger.leader.batching import ReportBatcher
-from qlease.ledger.leader.congestion import CongestionWindow
+from qlease.ledger.leader.batching import COST_WINDOW_BYTES, ReportBatcher
+from qlease.ledger.leader.congestion import CongestionWindow, estimate_backlogs_s
 from qlease.ledger.leader.herald_recovery import HeraldRecovery
 from qlease.ledger.leader.plan_pieces import has_capacity, select_pieces
 from qlease.ledger.leader.run_plans import PlanBuilder, build_lease
@@ -23,7 +23,7 @@ from qlease.ledger.state.clock_offset import NetworkLag, limit_report_times
 from qlease.ledger.state.commands import PostponeStall, SetIncarnation, StartTerm, Sweep, encode_command
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.state.program import Program
-from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
+from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND
 from qlease.protocol.herald_copies import HeraldStore, count_leading_heralds
 from qlease.protocol.layout import get_worker_name
 from qlease.protocol.ledger_api import WorkerStatus
@@ -142,6 +142,12 @@ class LeaseService:
     def list_busy_runs(self) -> set[int]:
         """Return the runs that are right to have no new result, by the last status of one of their workers."""
         return {run for status in self.list_statuses(frozenset()).values() for run in status.busy_runs}
+
+    def estimate_backlogs_s(self) -> dict[str, float]:
+        """Return `MemoryStatus.backlogs_s`. Without a limited window, the links and not this leader set the pace."""
+        if not self.window.is_limited or not (cost_ns := self.batcher.apply_cost.estimate_ns(COST_WINDOW_BYTES)):
+            return {}
+        return estimate_backlogs_s(self._state.programs.values(), COST_WINDOW_BYTES * SECOND / cost_ns)
 
     def list_silent_workers(self) -> list[int]:
         """Return the workers that send nothing or no reports, and those that no grant reaches."""

@@ -1,4 +1,4 @@
-"""Keeps the programs of each ledger shard within the memory of its replicas."""
+"""Keeps the programs of each ledger shard within the memory of its replicas and the speed of its leader."""
 
 import math
 from collections import defaultdict
@@ -16,6 +16,10 @@ _MIB = 1 << 20
 _GUARANTEED_SHARE = 1 / 256
 # A summary omits the names of users below this share of the budget.
 _MIN_LISTED_SHARE = _GUARANTEED_SHARE / 4
+# Beyond this backlog, an overloaded leader takes no further program of its heavier users. Beyond twice as much, it
+# takes none at all. One user counts toward that with at most the second value, so that a flood excludes nobody else.
+MAX_SHARD_BACKLOG_S = 1.5
+_MAX_COUNTED_USER_BACKLOG_S = 0.5
 
 
 class MemoryBudget:
@@ -70,6 +74,8 @@ class MemoryBudget:
                     f"{user_bytes / _MIB:,.0f} MiB"
                 )
                 raise build_refusal("memory", detail, MIN_RETRY_AFTER_S)
+        for shard in measured:
+            _check_backlog(shard, self._statuses[shard].backlogs_s, user)
 
     def _sum_used_bytes(self, shard: int, user: str, requested_ids: Container[str]) -> tuple[int, int]:
         """Return the memory of `user` and that of all users. An upload of `requested_ids` is being resumed."""
@@ -87,13 +93,26 @@ def summarize_memory(status: MemoryStatus) -> MemoryStatus:
     min_bytes = _MIN_LISTED_SHARE * (status.budget_bytes or math.inf)
     user_bytes = {user: size for user, size in status.user_bytes.items() if size >= min_bytes}
     user_bytes[""] = sum(status.user_bytes.values()) - sum(user_bytes.values())
-    return MemoryStatus(status.budget_bytes, user_bytes, status.upload_bytes)
+    return MemoryStatus(status.budget_bytes, user_bytes, status.upload_bytes, status.backlogs_s)
 
 
 def sum_user_limits(statuses: Sequence[MemoryStatus | None]) -> int | None:
     """Return what one user alone may hold in the shards of `statuses`, or None while a budget is unknown."""
     budgets = [status.budget_bytes for status in statuses if status and status.budget_bytes]
     return sum(map(_compute_user_limit, budgets)) if len(budgets) == len(statuses) else None
+
+
+def _check_backlog(shard: int, backlogs_s: dict[str, float], user: str) -> None:
+    total_s = sum(backlogs_s.values())
+    shared_s = sum(min(backlog_s, _MAX_COUNTED_USER_BACKLOG_S) for backlog_s in backlogs_s.values())
+    if shared_s > 2 * MAX_SHARD_BACKLOG_S or (total_s > MAX_SHARD_BACKLOG_S and _is_heavy(backlogs_s, user)):
+        detail = f"the leader of ledger shard {shard} is overloaded, and needs {total_s:.1f} s for its accepted programs"
+        raise build_refusal("shard", detail, total_s - MAX_SHARD_BACKLOG_S)
+
+
+def _is_heavy(backlogs_s: dict[str, float], user: str) -> bool:
+    """Return whether `user` has at least half of the mean backlog."""
+    return 2 * backlogs_s.get(user, 0) * len(backlogs_s) >= sum(backlogs_s.values())
 
 
 def _compute_user_limit(budget_bytes: int) -> int:

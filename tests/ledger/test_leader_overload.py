@@ -1,0 +1,75 @@
+"""Open-loop arrivals beyond the speed of a shard's leader. All times are virtual."""
+
+from random import Random
+
+import msgspec
+import pytest
+
+from qlease.ledger.state.intake import ReportIntake
+from qlease.model.time_units import SECOND
+from qlease.protocol.report_codec import ROW
+from qlease.verify.circuits import generate_mirror_program
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.audit import SimulatedAuditor
+from tests.verify.harness import build_line_testbed, use_longest_report_interval
+
+# The remote operations per second that the leader joins with its whole core. The links make five times as many.
+CAPACITY = 400
+# Arrivals at the capacity give about this much, so no peak is higher.
+PEAK_GOODPUT = 0.95 * CAPACITY
+OVERLOAD_S, RECOVERY_S = 10, 5
+
+
+def create_slow_cluster(monkeypatch):
+    use_longest_report_interval(monkeypatch)
+    cluster = SimulatedCluster(build_layout(build_line_testbed(8), 2, True, coordinator_count=3))
+    assert cluster.wait_until_ready()
+    apply_report, simulator = ReportIntake.apply_report, cluster.simulator
+
+    def apply_report_slowly(intake, report):
+        for name in cluster.groups[1]:
+            if intake is simulator.get_node(name).state._intake:
+                simulator.hosts[name].process.local_time_ns += len(report.rows) * SECOND // (3 * ROW.size * CAPACITY)
+        apply_report(intake, report)
+
+    monkeypatch.setattr(ReportIntake, "apply_report", apply_report_slowly)
+    return cluster
+
+
+def submit_arrivals(cluster, gate_count, load, duration_s, choose_user):
+    random, start_ns, jobs, elapsed_s = Random(len(cluster.jobs)), cluster.time_ns, [], 0.0
+    programs = [generate_mirror_program(random, (first, first + 1), gate_count, pinned=True) for first in (0, 2, 4, 6)]
+    while elapsed_s < duration_s:
+        submission = msgspec.structs.replace(random.choice(programs).submission, shots=0)
+        jobs.append(job := cluster.submit(submission, choose_user(random), at_ns=start_ns + round(elapsed_s * SECOND)))
+        elapsed_s += random.expovariate(load * CAPACITY / job.program.demand.remote_operation_count)
+    return jobs
+
+
+def choose_any_user(random):
+    return f"user-{random.randrange(50)}"
+
+
+@pytest.mark.parametrize(("load", "gate_count"), [(0.5, 40), (1.5, 40), (4, 40), (4, 140)])
+def test_leader_keeps_its_goodput_refuses_the_excess_and_recovers(monkeypatch, load, gate_count):
+    cluster = create_slow_cluster(monkeypatch)
+    auditor, leader = SimulatedAuditor(cluster), cluster.simulator.get_node(cluster.find_leader(cluster.groups[1]))
+    term, jobs = leader.replica.term, submit_arrivals(cluster, gate_count, load, OVERLOAD_S, choose_any_user)
+    cluster.simulator.run_for(OVERLOAD_S * SECOND)
+    goodput = leader.state.count_events()["remote_operations"] / OVERLOAD_S
+    assert goodput > 0.8 * min(load * CAPACITY, PEAK_GOODPUT)
+    assert {job.refusal.resource for job in jobs if job.refusal} == ({"shard"} if load > 1 else set())
+    cluster.simulator.run_for(RECOVERY_S * SECOND)
+    later_jobs = submit_arrivals(cluster, 20, 0.3, 1, choose_any_user)
+    cluster.simulator.run_for(2 * SECOND)
+    assert {job.status.state for job in [*jobs, *later_jobs] if job.status} == {"completed"}
+    assert not any(job.refusal for job in later_jobs)
+    assert leader.replica.term == term and auditor.audit_after_recovery().violations == []
+
+
+def test_flood_of_one_user_gets_no_other_user_refused(monkeypatch):
+    cluster = create_slow_cluster(monkeypatch)
+    flood = submit_arrivals(cluster, 40, 4, 6, lambda _: "flooder")
+    jobs = submit_arrivals(cluster, 10, 0.1, 6, choose_any_user)
+    cluster.simulator.run_for(7 * SECOND)
+    assert any(job.refusal for job in flood) and not any(job.refusal for job in jobs)
