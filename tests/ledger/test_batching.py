@@ -43,7 +43,7 @@ def test_workers_report_less_often_to_a_busy_shard_which_still_answers_promptly(
     assert cluster.simulator.wait_until(lambda: service.state.live_runs, 5 * SECOND)
     lone_interval_ms = measure_report_interval_ms(cluster)
     for _ in range(20):
-        submit_mirror_program(cluster, (0, 1), gate_count=100, executions=3)
+        submit_mirror_program(cluster, (0, 1), gate_count=100, executions=6)
     assert cluster.simulator.wait_until(lambda: len(service.state.live_runs) >= 16, 5 * SECOND)
     assert lone_interval_ms < 20
     cluster.simulator.run_for(200 * MILLISECOND)
@@ -94,12 +94,10 @@ def test_busiest_shard_joins_the_reports_of_all_workers_once_per_interval(monkey
     cluster.simulator.run_for(SECOND // 2)
     for index, name in enumerate(cluster.layout.list_workers()):
         cluster.simulator.pause_node(name, (100 + 25 * index) * MILLISECOND)
-    # Reports wait for the lookahead, which takes this long to shrink again.
-    cluster.simulator.run_for(3 * SECOND)
+    cluster.simulator.run_for(SECOND)
     monkeypatch.setattr(
         ReportJoiner, "join_reports", lambda *items: times_ns.append(cluster.time_ns) or join_reports(*items)
     )
-    # A report waits for the lookahead, which shrinks after the pauses. So the rounds are shorter than the interval.
     session = cluster.simulator.get_node("worker-1")._host.sessions[0]
     last_sequence = session.next_sequence + 10
     assert cluster.simulator.wait_until(lambda: session.next_sequence == last_sequence, 10 * MAX_REPORT_INTERVAL_NS)
@@ -185,3 +183,19 @@ def test_busiest_shard_without_a_fault_sends_no_heartbeat_and_no_herald_query(mo
     messages = [decode_message(payload) for payload in payloads if payload[0] == Kind.CONSENSUS]
     assert {bool(message.entries) for message in messages if isinstance(message, Append)} == {True}
     assert Kind.HERALD_QUERY not in {payload[0] for payload in payloads}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_small_program_on_the_busiest_shard_waits_for_no_interval_and_no_row_of_another_run(monkeypatch, seed):
+    use_longest_report_interval(monkeypatch)
+    cluster = create_cluster(worker_count=2, seed=seed, lookahead_ms=200)
+    auditor, long_job = SimulatedAuditor(cluster), submit_mirror_program(cluster, (1, 2), 100, executions=60)
+    cluster.simulator.run_for(SECOND)
+    for _ in range(4):
+        job = submit_mirror_program(cluster, (2, 3), gate_count=10)
+        assert cluster.simulator.wait_until(lambda job=job: job.is_done, SECOND)
+        last_s, status = max(result.finished_at for result in cluster.read_results(job)), job.status
+        # The declared delay of a report is at most 12.5 ms.
+        assert status.operations_finished_at - last_s < 0.02
+        assert status.finished_at - status.operations_finished_at < 0.01
+    assert not long_job.is_done and auditor.audit_after_recovery().violations == []

@@ -40,7 +40,7 @@ def test_renewals_follow_the_report_interval_and_heartbeats_accompany_reports(
     assert not job.is_done
     assert len(times_ns[Kind.GRANT]) == pytest.approx(expected_grant_count, abs=2)
     assert set(times_ns[Kind.HEARTBEAT]) <= set(times_ns[Kind.REPORT])
-    assert len(set(times_ns[Kind.REPORT])) == len(times_ns[Kind.REPORT])
+    assert min(np.diff(sorted(set(times_ns[Kind.REPORT])))) >= 0.99 * report_interval_ms * MILLISECOND
 
 
 def test_failover_with_rare_renewals_causes_no_rollback(monkeypatch):

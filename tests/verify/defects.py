@@ -8,6 +8,7 @@ from qlease.devices.kernel import hardware, loading, run_graph, tables
 from qlease.devices.kernel.executor import Executor
 from qlease.devices.region.processing import StepProcessor
 from qlease.devices.pending_rows import ExecutorRows
+from qlease.model.time_units import SECOND
 from qlease.ledger.leader.leasing import LeaseService
 from qlease.ledger.state.attempts import AttemptTable
 from qlease.ledger.state.intake import ReportIntake

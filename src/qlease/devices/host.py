@@ -89,8 +89,8 @@ class DeviceHost:
         self.fault_run = fault_run
         self.runs: dict[int, Run] = {}
         self.sessions: dict[int, ShardSession] = {}
-        # The `runs` whose last known rows are reported at their declared time; see `is_prompt_run`.
-        self.prompt_runs: set[int] = set()
+        # The prompt ones of `runs`, each with its `count_prompt_reports`.
+        self.prompt_runs: dict[int, int] = {}
         self.executor_rows = ExecutorRows(layout.shard_count, self._find_leased_report)
         self.deferred: dict[int, list[Callable[[], None]]] = {}
         self.on_time_count = self.late_count = self.added_latency_sum_ns = 0

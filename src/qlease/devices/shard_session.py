@@ -1,6 +1,6 @@
 """A worker's exchange with one ledger shard: grants come in, reports and heartbeats go out."""
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Mapping
 from itertools import islice
 from typing import NamedTuple
@@ -102,6 +102,7 @@ class ShardSession:
         self._controller_rows = ControllerRows()
         # By run, the due time of the report that `request_report` has asked for.
         self._requested_ns: dict[int, int] = {}
+        self._request_counts = Counter[int]()
         self._faulted_runs: list[int] = []
         self._unacknowledged: deque[tuple[int, bytes]] = deque()
 
@@ -204,13 +205,17 @@ class ShardSession:
         for replica in recipients:
             self._send(replica, payload)
 
-    def request_report(self, run: int, time_ns: int) -> None:
+    def request_report(self, run: int, time_ns: int, max_count: int) -> None:
         """Report the rows of `run` up to the declared `time_ns` once they are due, unless later ones are known by then.
 
-        Devices compute ahead, so such a run has usually finished, or waits for its next lease.
+        Devices compute ahead, so such a run has usually finished, or waits for its next lease. One that waits for
+        busy links would cause many reports, so a run gets at most `max_count`.
         """
         due_ns = time_ns + self._delay_ns
         if run not in self._requested_ns:
+            if self._request_counts[run] >= max_count:
+                return
+            self._request_counts[run] += 1
             self._timeline.schedule(due_ns, self._send_requested_report, run)
         self._requested_ns[run] = max(self._requested_ns.get(run, due_ns), due_ns)
 
@@ -220,6 +225,7 @@ class ShardSession:
         self._faulted_runs.append(run)
 
     def add_stopped_run(self, run: int) -> None:
+        del self._request_counts[run]
         self._controller_rows.add_stopped_run(run, self._timeline.now_ns + self._delay_ns)
 
     def add_reservation(self, reservation: ReadyReport) -> None:

@@ -44,7 +44,7 @@ from qlease.protocol.herald_copies import HeraldStore, decode_response
 from qlease.protocol.layout import Layout, get_node_index, get_role, get_worker_name
 from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutGuard, extract_shard_map, fix_layout
 from qlease.protocol.node import Environment, Kind
-from qlease.protocol.pacing import is_prompt_run
+from qlease.protocol.pacing import FULL_RUN_OPERATION_COUNT
 from qlease.protocol.sampling_filter import SamplingFilter
 from qlease.raft.service import ReplicatedService, fail_on_error
 from qlease.runtime.map_follower import MapFollower
@@ -419,7 +419,7 @@ class LedgerService(ReplicatedService):
                     self._request_entry(self.state.programs.get(request.program_id))
 
     def _request_entry(self, program: Program | None) -> None:
-        if self._leases is not None and program is not None and is_prompt_run(program.progress.total_count, False):
+        if self._leases is not None and program is not None and program.progress.total_count <= FULL_RUN_OPERATION_COUNT:
             self._leases.batcher.request_entry()
 
     def _read_pairs(self, request: api.ReadPairs, reply: Reply, arrival_us: int) -> None:

@@ -27,6 +27,8 @@ INTERVAL_PER_RUN_NS: Final = 5 * MILLISECOND // 2
 # A small program waits mostly for that batching, so it counts as this share of a run, plus its operations' share.
 MIN_RUN_WEIGHT: Final = 0.25
 FULL_RUN_OPERATION_COUNT: Final = 1024
+# A prompt run reports its last rows at once. A worker may take rows for the last ones too early.
+PROMPT_REPORT_COUNT: Final = 3
 # A leader gets at most one report in this time, unless that would exceed the longest interval.
 INTERVAL_PER_WORKER_NS: Final = MILLISECOND
 MIN_ENTRY_INTERVAL_NS: Final = 2 * MILLISECOND
@@ -116,9 +118,14 @@ def compute_report_delay_ns(report_interval_ns: int, network_time_ns: int, shard
     return report_interval_ns - (network_time_ns - phase_ns) % report_interval_ns
 
 
-def is_prompt_run(total_operation_count: int, has_barriers: bool) -> bool:
-    """Return whether the waits for reports and entries would be much of a run's time, so that it skips them."""
-    return has_barriers or total_operation_count <= FULL_RUN_OPERATION_COUNT
+def count_prompt_reports(operation_count: int, executions: int, has_barriers: bool) -> int:
+    """Return how many reports a worker may send for a run outside of the interval. A *prompt* run has some.
+
+    The waits for reports and entries would be much of such a run's time.
+    """
+    if has_barriers:
+        return PROMPT_REPORT_COUNT * executions
+    return PROMPT_REPORT_COUNT * (operation_count * executions <= FULL_RUN_OPERATION_COUNT)
 
 
 def compute_renewal_interval_ns(report_interval_ns: int) -> int:

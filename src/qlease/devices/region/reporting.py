@@ -81,7 +81,8 @@ def _request_prompt_reports(host: DeviceHost, runs: Records, times_ns: Records) 
         is_prompt = numbers.take(indices) == runs
         np.maximum.at(latest_ns, indices[is_prompt], times_ns[is_prompt])
         for index in (latest_ns > -NEVER_NS).nonzero()[0].tolist():
-            host.runs[number := numbers.item(index)].session.request_report(number, latest_ns.item(index))
+            number = numbers.item(index)
+            host.runs[number].session.request_report(number, latest_ns.item(index), host.prompt_runs[number])
 
 
 def _compute_operation_ids(steps: Records) -> Records:

@@ -29,7 +29,7 @@ INITIAL_UNAPPLIED_BYTES: Final = 8 << 10
 LATENCY_SAMPLE_COUNT: Final = 16
 # `apply_cost` is the mean over about this many bytes of reports, so that a stall hardly changes it.
 COST_WINDOW_BYTES: Final = 8 << 20
-# In `BUSIEST_PACING`, a batch waits this long for the rest of a round of reports.
+# In `BUSIEST_PACING`, batches drift toward this time after the first report of a round, so that they join all of it.
 ROUND_DURATION_NS: Final = 12 * MILLISECOND
 # For at least this long, a new leader logs as promptly as an idle one, because reports and requests have waited for it.
 RECOVERY_NS: Final = 250 * MILLISECOND
@@ -72,7 +72,7 @@ class ReportBatcher:
             return self.proposed_ns
         due_ns = self.proposed_ns + self.pacing.hold_ns
         if self.pacing == BUSIEST_PACING:
-            due_ns = max(due_ns, self.queue.filled_ns + ROUND_DURATION_NS)
+            due_ns = min(due_ns, max(self.queue.filled_ns + ROUND_DURATION_NS, due_ns - self.pacing.hold_ns // 4))
         return min(due_ns, self.proposed_ns + 2 * self._prompt_interval_ns) if self._is_batch_awaited else due_ns
 
     @property
