@@ -7,7 +7,7 @@ from qlease.compiler import frame
 from qlease.devices.kernel import hardware, loading, run_graph, tables
 from qlease.devices.kernel.executor import Executor
 from qlease.devices.region.processing import StepProcessor
-from qlease.devices.pending_rows import ExecutorRows
+from qlease.devices.pending_rows import ControllerRows, ExecutorRows
 from qlease.model.time_units import SECOND
 from qlease.ledger.leader.leasing import LeaseService
 from qlease.ledger.state.attempts import AttemptTable
@@ -78,9 +78,9 @@ def skip_retry_deduplication(monkeypatch):
         return is_retry or accept_sequence(self, report)
 
     def propose_every_report(self, payload):
-        backlog_bytes = self._replica.backlog_bytes
+        queued_bytes = self.batcher.queue.byte_count
         handle_report(self, payload)
-        if self._replica.backlog_bytes == backlog_bytes:
+        if self.batcher.queue.byte_count == queued_bytes:
             self._replica.propose(payload)
 
     monkeypatch.setattr(ReportIntake, "accept_sequence", accept_repeated_sequence)
@@ -161,8 +161,12 @@ def use_condition_early(monkeypatch):
 
 def report_ahead_of_the_clock(monkeypatch):
     """A worker sends its results when it has computed them, and not at their declared times."""
-    move_due_rows = ExecutorRows.move_due_rows
-    monkeypatch.setattr(ExecutorRows, "move_due_rows", lambda rows, time_ns: move_due_rows(rows, time_ns + SECOND))
+    for owner in (ControllerRows, ExecutorRows):
+
+        def move_early(rows, time_ns, *arguments, move_due_rows=owner.move_due_rows):
+            move_due_rows(rows, time_ns + SECOND, *arguments)
+
+        monkeypatch.setattr(owner, "move_due_rows", move_early)
 
 
 def shorten_coordinator_path(monkeypatch):

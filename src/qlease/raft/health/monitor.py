@@ -131,7 +131,8 @@ class HealthMonitor:
             self._preferred_survey_end_ns = now_ns + SURVEY_FACTOR * timeout_ns
             self.request_survey()
         if now_ns >= self._survey_end_ns:
-            return NEVER
+            # A leader's grace may postpone every other timer beyond its silence.
+            return NEVER if leader in (None, member.name) else self._append_ns + timeout_ns + 1
         if now_ns >= self._query_due_ns:
             if now_ns - self._query_due_ns > timeout_ns // 2:
                 # The measurements include a stall of this process.
