@@ -153,9 +153,8 @@ def measure_failover(cluster):
                 if program_id in counts:
                     rollback_count += record.rollback_count - counts[program_id][1]
                     counts[program_id] = counts[program_id][0], record.rollback_count
-                    if program_id in active_ids and program_id not in gaps_ms:
-                        if record.progress.committed_count > counts[program_id][0]:
-                            gaps_ms[program_id] = (cluster.time_ns - start_ns) / MILLISECOND
+                    if program_id in active_ids and record.progress.committed_count > counts[program_id][0]:
+                        gaps_ms.setdefault(program_id, (cluster.time_ns - start_ns) / MILLISECOND)
     print(f"failover: a leader after {(elected_ns - start_ns) / MILLISECOND:.0f} ms, {rollback_count} rollbacks,")
     print(f"  {len(gaps_ms)} of {len(active_ids)} runs resumed after {format_quantiles(list(gaps_ms.values()))}")
 
@@ -203,7 +202,9 @@ def main():
         "executor": [f"worker-{index}" for index in set(layout.processor_workers)],
     }
     for role, names in roles.items():
-        cores, turns, frames = (sum(item[name] for name in names) / len(names) for item in (cpu_ns, turn_counts, counters))
+        cores, turns, frames = (
+            sum(item[name] for name in names) / len(names) for item in (cpu_ns, turn_counts, counters)
+        )
         print(f"{role}: {cores / duration_s / SECOND:.3f} cores, {turns / duration_s:.0f} turns/s, ", end="")
         print(f"{frames / duration_s:.0f} frames/s sent")
     if arguments.fail_leader:

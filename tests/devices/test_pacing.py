@@ -1,21 +1,19 @@
 from qlease.devices.pacing import Pacing
-from qlease.ledger.finality import MIN_REPORT_MARGIN_NS, compute_timeouts
+from qlease.ledger.finality import compute_timeouts
 from qlease.model.settings import Settings
 from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.model.time_units import MILLISECOND, SECOND
-from qlease.protocol.pacing import LOADED_LOOKAHEAD_NS, MAX_HOLD_NS, MAX_REPORT_INTERVAL_NS
+from qlease.protocol.pacing import LOADED_LOOKAHEAD_NS
 
 
-def test_lookahead_of_a_very_slow_host_leaves_reports_within_the_timeout_of_a_shard():
+def test_lookahead_of_a_very_slow_host_stays_within_a_lease():
     testbed, settings = Testbed(TestbedSpec()), Settings()
     pacing = Pacing(testbed, settings)
     initial_ns = pacing.lookahead_ns
     pacing.record_stall(SECOND)
     pacing.update_durations(240 * MILLISECOND, 0, MILLISECOND)
     assert pacing.lookahead_ns > pacing.lead_ns > 3 * initial_ns
-    wait_ns = max(pacing.report_wait_ns, pacing.lookahead_ns - pacing.lead_ns)
-    lag_ns = wait_ns + MAX_REPORT_INTERVAL_NS + MAX_HOLD_NS + MIN_REPORT_MARGIN_NS
-    assert lag_ns + 25 * MILLISECOND <= compute_timeouts(testbed, settings).sweep_ns
+    assert pacing.lookahead_ns < compute_timeouts(testbed, settings).lease_ns
 
 
 def test_lookahead_returns_to_its_setting_after_a_load_and_a_stall():

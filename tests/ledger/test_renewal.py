@@ -12,7 +12,7 @@ from qlease.protocol import pacing
 from qlease.protocol.node import Kind
 from qlease.protocol.report_codec import RowKind, decode_report
 from qlease.verify.simulation.audit import SimulatedAuditor
-from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results
+from tests.verify.harness import create_cluster, submit_mirror_program, use_longest_report_interval, wait_for_results
 
 
 def start_program(monkeypatch, report_interval_ms):
@@ -72,3 +72,15 @@ def test_report_that_waited_for_its_rows_is_complete_up_to_the_next_unreported_h
         complete_us = report.complete_us or complete_us
         lags_us += [sent_us - complete_us] * len(births_us)
     assert len(lags_us) > 500 and median(lags_us) < 70_000
+
+
+def test_lookahead_adds_nothing_to_the_lag_of_reports(monkeypatch):
+    use_longest_report_interval(monkeypatch)
+    cluster, lags_ns = create_cluster(lookahead_ms=200), []
+    leader, job = cluster.simulator.get_node("ledger-0-c0"), submit_mirror_program(cluster, (0, 1) * 4, 1500)
+    assert cluster.simulator.wait_until(lambda: leader.state.live_runs, 5 * SECOND)
+    started_us, workers = leader.state.record.time_us, leader.state.record.workers
+    while not job.is_done and leader.state.live_runs:
+        lags_ns.append(leader.replica.read_log_time() - 1000 * max(workers[0].complete_us, started_us))
+        cluster.simulator.run_for(5 * MILLISECOND)
+    assert len(lags_ns) > 100 and max(lags_ns) < pacing.MAX_REPORT_INTERVAL_NS + pacing.MAX_HOLD_NS + 30 * MILLISECOND

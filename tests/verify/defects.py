@@ -6,15 +6,15 @@ from msgspec.structs import replace
 from qlease.compiler import frame
 from qlease.devices.kernel import hardware, loading, run_graph, tables
 from qlease.devices.kernel.executor import Executor
-from qlease.devices.region.processing import StepProcessor
 from qlease.devices.pending_rows import ControllerRows, ExecutorRows
-from qlease.model.time_units import SECOND
+from qlease.devices.region.processing import StepProcessor
 from qlease.ledger.leader.leasing import LeaseService
 from qlease.ledger.state.attempts import AttemptTable
 from qlease.ledger.state.intake import ReportIntake
 from qlease.ledger.state.progress import Progress
 from qlease.model.clifford import FIRST_PHASE, classify_gates
 from qlease.model.part_graph import Role, decode_part_graph
+from qlease.model.time_units import SECOND
 from qlease.protocol.copies import DiskCopy
 from qlease.raft.replica import Replica
 

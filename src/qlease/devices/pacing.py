@@ -29,8 +29,6 @@ MAX_LOADED_TICK_NS: Final = 40 * MILLISECOND
 # A loaded worker wakes at intervals of this share of the time by which `pause_lead_ns` exceeds the lead, up to a limit.
 POLL_INTERVAL_SHARE: Final = 1 / 8
 MAX_POLL_INTERVAL_NS: Final = 8 * MILLISECOND
-# A report that waits for its rows' times leaves this much of the shard's timeout for a stall, or else for the path.
-REPORT_STALL_MARGIN_NS: Final = 100 * MILLISECOND
 # Each tick of the backbone costs a frame for each region.
 TICKS_PER_BACKBONE_BUFFER: Final = 3
 # An executor and a relay may hold a message for these shares of the time until it is due. A bit that an operation
@@ -51,7 +49,6 @@ class Pacing:
     `stall_ns` is the longest recent wait of a message or a timer, on this worker or one that has told it.
     `backlog_ns` is how long a step and its bits can wait for the recent turns of an executor.
     Unless `poll_interval_ns` is 0, the worker handles its messages and timers together at that interval.
-    A row joins the open report at most `report_wait_ns` before its declared time, because the report waits for that.
     """
 
     def __init__(self, testbed: Testbed, settings: Settings) -> None:
@@ -91,7 +88,6 @@ class Pacing:
             path_ns + _HOLD_COUNT * self.min_tick_ns - self._hidden_hold_ns + min(self.stall_ns, MAX_LEAD_STALL_NS)
         )
         self.lead_ns = min(lead_ns, self.max_lead_ns)
-        self.report_wait_ns = max(self.max_wait_ns - max(path_ns, REPORT_STALL_MARGIN_NS), 0)
         loaded_ns = round(min(self._load, 1) * (LOADED_LOOKAHEAD_NS + self._earlier_stall_ns))
         needed_ns = max(self._min_lookahead_ns, loaded_ns, 2 * (self.lead_ns + self._hidden_hold_ns) + self.stall_ns)
         needed_ns = max(needed_ns, self.backlog_ns + self.stall_ns)

@@ -232,7 +232,7 @@ class ShardSession:
         self._controller_rows.add_reservation(reservation)
 
     def add_controller_rows(self, rows: Records, due_ns: Records, herald_rows: bytes) -> HeraldCopy:
-        """Queue a turn's `rows`, and return the copy of the `herald_rows` among them. All wait for `release_heralds`."""
+        """Queue a turn's `rows`, and return the copy of their `herald_rows`. All wait for `release_heralds`."""
         header = (*self.identity, self._shard, self._seen, self.log_offset_ns // 1000, self._compute_max_lag_us())
         copy = HeraldCopy(*header, rows["time_us"].item(-1), self._controller_rows.next_number, herald_rows)
         self._controller_rows.add_rows(rows, due_ns, len(herald_rows) // ROW.size)

@@ -33,7 +33,7 @@ from qlease.protocol.herald_copies import decode_receipt
 from qlease.protocol.layout import Layout, get_node_index, get_worker_name
 from qlease.protocol.ledger_api import GetWorkerStatus, WorkerStatus
 from qlease.protocol.node import Environment, Kind
-from qlease.protocol.pacing import compute_path_ns
+from qlease.protocol.pacing import compute_path_ns, count_prompt_reports
 from qlease.protocol.reports import Grant, Lease, RunPlan
 from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.runtime.rpc.requests import decode_request
@@ -102,7 +102,6 @@ class Worker:
         self._turn_start_ns: int | None = None
         self._computed_ns = timeline.now_ns - 1
         self._fault_counts = Counter[str]()
-        self._faulted_sessions: dict[ShardSession, None] = {}
         self._starting_sessions: dict[ShardSession, None] = {}
         self._is_idle = True
         self._lag_ns = self._window_busy_ns = 0
@@ -153,8 +152,6 @@ class Worker:
                 channel.flush()
         if self._processor:
             self._processor.advance()
-        while self._faulted_sessions:
-            self._faulted_sessions.popitem()[0].seal_report()
         self._clock.read_clock()
         self._window_busy_ns, self._turn_start_ns = self._window_busy_ns + timeline.now_ns - start_ns, None
         self._finish_turn(timeline.now_ns - start_ns)
@@ -312,6 +309,7 @@ class Worker:
             session = self._host.sessions[shard] = ShardSession(
                 self._environment,
                 timeline,
+                self._host.executor_rows,
                 self._index,
                 self._incarnation,
                 self._layout.rank_ledger_replicas(shard),
@@ -372,6 +370,8 @@ class Worker:
         if self._layout.protocol_version < RELEASE_0_8_VERSION:
             # An executor of release 0.7.0 accepts no pair that is older than the devices' lifetime.
             plan.lifetime_ns = min(plan.lifetime_ns or host.testbed.lifetime_ns, host.testbed.lifetime_ns)
+        elif report_count := count_prompt_reports(plan.operation_count, plan.executions, plan.has_barriers):
+            host.prompt_runs[plan.run] = report_count
         run = host.runs[plan.run] = Run(self._layout, plan, lease, session)
         if self._controller:
             self._controller.add_run(plan)
@@ -389,12 +389,12 @@ class Worker:
 
     def _request_rollback(self, session: ShardSession, run: int, cause: FaultCause) -> None:
         self._fault_counts[cause] += 1
-        session.report.faulted_runs.append(run)
-        self._faulted_sessions[session] = None
+        session.add_faulted_run(run)
 
     def _stop_run(self, run: Run) -> None:
         run.is_active = False
         del self._host.runs[run.number]
+        self._host.prompt_runs.pop(run.number, None)
         if self._controller:
             self._controller.stop_run(run.number)
         if self._processor:

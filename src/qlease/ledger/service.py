@@ -419,7 +419,11 @@ class LedgerService(ReplicatedService):
                     self._request_entry(self.state.programs.get(request.program_id))
 
     def _request_entry(self, program: Program | None) -> None:
-        if self._leases is not None and program is not None and program.progress.total_count <= FULL_RUN_OPERATION_COUNT:
+        if (
+            self._leases is not None
+            and program is not None
+            and program.progress.total_count <= FULL_RUN_OPERATION_COUNT
+        ):
             self._leases.batcher.request_entry()
 
     def _read_pairs(self, request: api.ReadPairs, reply: Reply, arrival_us: int) -> None:

@@ -96,7 +96,7 @@ class StepProcessor:
             local_rows = _take_rows(self._locals, tables.LOCAL_ROW, share)
             local_rows = select_rows(local_rows, self._executor.mark_started(local_rows))
             self._window.add_rows(0, len(local_rows))
-            self._report_when_due(reporting.report_local_rows, local_rows, local_rows["finished_ns"])
+            reporting.report_local_rows(self._host, local_rows)
         if self._steps or self._messages or self._executor.has_tasks:
             messages, self._messages = np.frombuffer(self._messages, tables.MESSAGE), bytearray()
             self._process_inputs(_take_rows(self._steps, tables.STEP, share), messages)
@@ -159,21 +159,9 @@ class StepProcessor:
         host.added_latency_sum_ns += int(delays_ns.sum())
         for bucket, count in enumerate(np.bincount(_LATENCY_BUCKETS_NS.searchsorted(delays_ns)).tolist()):
             host.added_latency_counts[bucket] += count
-        self._report_when_due(reporting.report_steps, steps, steps["due_ns"])
+        reporting.report_steps(host, steps)
         if host.is_tracing:
             tracing.trace_corrections(host, select_rows(steps, is_end), self._compute_use_ns)
-
-    def _report_when_due(self, report: Callable[[DeviceHost, Records], None], rows: Records, times_ns: Records) -> None:
-        host = self._host
-
-        def report_started_rows(rows: Records) -> None:
-            report(host, select_rows(rows, self._executor.mark_started(rows)))
-
-        due_ns = int(times_ns.max(initial=0)) - host.pacing.report_wait_ns - self._events.offset_ns
-        if due_ns <= host.timeline.now_ns:
-            report(host, rows)
-        else:
-            host.timeline.schedule(due_ns, report_started_rows, rows.copy())
 
     def _compute_use_ns(self, declared_ns: Records, steps: Records) -> Records:
         """A use that is computed in time takes place at its declared time, or at the bound on the expiry before it."""

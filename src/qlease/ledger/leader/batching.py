@@ -92,7 +92,7 @@ class ReportBatcher:
         return self.pacing
 
     def request_batch(self) -> None:
-        """Propose the held reports two of `compute_prompt_interval_ns` after the last batch, since a join costs more."""
+        """Propose the held reports two prompt intervals after the last batch, because a join costs more."""
         self._is_batch_awaited = bool(self.queue)
 
     def request_entry(self) -> None:

@@ -106,7 +106,9 @@ def _check_backlog(shard: int, backlogs_s: dict[str, float], user: str) -> None:
     total_s = sum(backlogs_s.values())
     shared_s = sum(min(backlog_s, _MAX_COUNTED_USER_BACKLOG_S) for backlog_s in backlogs_s.values())
     if shared_s > 2 * MAX_SHARD_BACKLOG_S or (total_s > MAX_SHARD_BACKLOG_S and _is_heavy(backlogs_s, user)):
-        detail = f"the leader of ledger shard {shard} is overloaded, and needs {total_s:.1f} s for its accepted programs"
+        detail = (
+            f"the leader of ledger shard {shard} is overloaded, and needs {total_s:.1f} s for its accepted programs"
+        )
         raise build_refusal("shard", detail, total_s - MAX_SHARD_BACKLOG_S)
 
 
