@@ -164,4 +164,4 @@ def _move_prefix(chunk: _ControllerChunk, time_ns: int, report: OpenReport) -> b
     if len(heralds):
         report.add_herald(chunk.first_number, view_bytes(heralds).tobytes())
         chunk.first_number += len(heralds)
-    return is_whole
+    return bool(is_whole)
