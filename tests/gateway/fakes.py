@@ -4,6 +4,8 @@ import asyncio
 import math
 import re
 import time
+from collections.abc import Mapping
+from types import MappingProxyType
 from typing import NamedTuple
 
 import msgspec
@@ -46,6 +48,7 @@ class FakeReplicaStatus(NamedTuple):
     applied_index: int = 70
     free_disk_bytes: int = 1 << 30
     storage: None = None
+    election_counts: Mapping[str, int] = MappingProxyType({"silence": 2})
 
 
 class FakePool:

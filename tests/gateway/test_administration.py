@@ -153,6 +153,7 @@ def test_metrics_cover_gateway_and_cluster(gateway):
     assert samples["qlease_feed_forward_added_latency_seconds_sum",] == 0.002
     assert samples["qlease_service_up", "sampler-0-c1"] == 1
     assert samples["qlease_replica_leader", "catalog-c0"] == 1
+    assert samples["qlease_elections_total", "silence", "catalog-c0"] == 2
 
 
 def test_metrics_survive_an_unavailable_catalog(gateway):

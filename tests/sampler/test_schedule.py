@@ -142,7 +142,7 @@ def compare_runs(sampling_jobs, body, partition, fault, **settings):
 @pytest.mark.parametrize("fault", FAULTS)
 def test_fault_changes_no_time_of_a_chain_on_one_link(sampling_jobs, fault):
     """The small lease window lets an election stall the program."""
-    expected_ns, actual_ns, _ = compare_runs(sampling_jobs, repeat(FEED_FORWARD, 30), (1, 2), fault, lease_window=4)
+    expected_ns, actual_ns, _ = compare_runs(sampling_jobs, repeat(FEED_FORWARD, 60), (1, 2), fault, lease_window=4)
     assert actual_ns.tolist() == expected_ns.tolist()
 
 

@@ -182,7 +182,7 @@ class HealthMonitor:
             is_leader=status.is_leader,
             is_voter=status.is_voter and not is_unwritable(status.storage),
             term=status.term,
-            election_counts=status.election_counts,
+            election_counts=dict(status.election_counts),
             applied_index=status.applied_index,
             free_disk_bytes=status.free_disk_bytes,
             storage=status.storage,
