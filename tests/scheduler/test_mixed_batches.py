@@ -4,6 +4,7 @@ import itertools
 import re
 from random import Random
 
+import numpy as np
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -201,3 +202,16 @@ def test_successor_that_has_waited_does_not_reserve_the_data_qubits_of_its_seque
     for _ in range(4):
         scheduler.finish_programs()
     run_all_programs(scheduler)
+
+
+@pytest.mark.parametrize("program_count", [1, 3])
+def test_idle_cluster_refuses_a_deadline_permanently_unless_its_network_is_slow(program_count):
+    demands = [build_demand(remote_count=60, depth=60, pinned=(0, 1))] * program_count
+    deadline_s = admit_with_named_deadline(Scheduler(), demands)[0].demand.deadline_s
+    for round_trip_ms, error_type in ((8, ProgramRefusedError), (60, OverloadedError)):
+        scheduler = Scheduler()
+        round_trips = scheduler.dispatcher.network.model.round_trips
+        round_trips.set_values(np.full(round_trips.values_ns.shape, round_trip_ms * SECOND // 1000))
+        with pytest.raises(ProgramRefusedError) as refusal:
+            admit_demands(scheduler, "ada", set_deadline(deadline_s, *demands))
+        assert refusal.type is error_type, refusal.value.message

@@ -3,6 +3,7 @@
 import contextlib
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
+from typing import TypeVar
 
 from qlease.catalog.controllers.programs import ProgramReconciler
 from qlease.catalog.planning.tasks import TaskQueue, TaskTimeout
@@ -20,6 +21,8 @@ from qlease.scheduler.admission.decision import Admission
 from qlease.scheduler.admission.estimate import build_estimate
 from qlease.scheduler.placement.planner import is_costly_to_plan
 from qlease.scheduler.reservations.program import ScheduledProgram
+
+T = TypeVar("T")
 
 MAX_TASK_COUNT = 1024
 # Behind more tasks than this, a request is refused once the backlog is no longer a burst.
@@ -102,6 +105,16 @@ class DecisionQueue:
     ) -> None:
         self._check_task_count(user)
         self.tasks.add_task(self._estimate_program(user, demand, callback), user, is_slow=is_costly_to_plan(demand))
+
+    def run_slowly(self, user: str, steps: Steps[T], callback: Callable[[T], None]) -> None:
+        """Pass the result of `steps` to `callback`. They run in the slow lane, in the turns of `user`."""
+
+        def run_steps() -> Steps[None]:
+            callback((yield from steps))
+
+        with self._record_refusals(user):
+            self._check_task_count(user)
+        self.tasks.add_task(run_steps(), user, is_slow=True)
 
     def record_refusal(self, user: str, error: QleaseError) -> None:
         if isinstance(error, ProgramRefusedError):

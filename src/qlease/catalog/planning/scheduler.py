@@ -5,6 +5,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import msgspec
 import numpy as np
 
 from qlease.catalog.controllers.programs import ProgramReconciler
@@ -12,8 +13,10 @@ from qlease.catalog.planning.decisions import DecisionQueue
 from qlease.catalog.planning.reports import Backlog, ClusterConditions, DeviceLoads, DeviceState, ProgramCounts
 from qlease.catalog.refusal_log import RefusalLog
 from qlease.model.errors import ProgramRefusedError, QleaseError
+from qlease.model.program import Demand
+from qlease.model.steps import Steps, run_steps
 from qlease.model.time_units import MICROSECOND, SECOND
-from qlease.protocol.catalog_api import AdmitBatch, AdmitProgram, CheckAdmission, EstimateProgram, SchedulerRequest
+from qlease.protocol.catalog_api import AdmitBatch, AdmitProgram, BatchMember, CatalogRequest, CheckAdmission, EstimateProgram
 from qlease.protocol.layout import Layout
 from qlease.protocol.node import Environment
 from qlease.protocol.storage_usage import estimate_disk_bytes
@@ -32,7 +35,27 @@ _SATURATED_TICK_COUNT = 8
 _SATURATED_SHARE = 0.8
 # A larger submission waits for the first status of its shards, which tells how much memory they have left.
 _MAX_UNMEASURED_BYTES = 8 << 20
+# The demands of a batch are decoded at once up to this size, which takes about a millisecond.
+_MAX_INLINE_DEMAND_BYTES = 64 << 10
 
+
+class ReceivedBatch(CatalogRequest, frozen=True, tag="AdmitBatch"):
+    """An `AdmitBatch` whose `demands` are still encoded, because they may have a million edges in all."""
+
+    members: list[BatchMember]
+    user: str
+    demands: list[msgspec.Raw]
+    caller_token_hash: bytes | None = None
+
+    def decode_demands(self) -> Steps[AdmitBatch]:
+        demands = []
+        for encoded in self.demands:
+            demands.append(msgspec.msgpack.decode(encoded, type=Demand))
+            yield
+        return AdmitBatch(self.members, self.user, demands, self.caller_token_hash)
+
+
+ReceivedRequest = CheckAdmission | AdmitProgram | ReceivedBatch | EstimateProgram
 _AdmissionRequest = CheckAdmission | AdmitProgram | AdmitBatch
 
 
@@ -68,14 +91,17 @@ class Scheduler:
         # given monotonic time.
         self._held_admissions: deque[tuple[int, _AdmissionRequest, Reply]] = deque()
 
-    def handle_request(self, request: SchedulerRequest, reply: Reply) -> None:
+    def handle_request(self, request: ReceivedRequest, reply: Reply) -> None:
         if isinstance(request, EstimateProgram):
             add_task = functools.partial(self.decisions.estimate_program, request.user, request.demand)
             self._queue_call(reply, add_task, reply.send)
-        elif self.admission.exceeds_quota(request.user, len(request.members) if isinstance(request, AdmitBatch) else 1):
-            self._hold_admission(request, reply)
+        elif not isinstance(request, ReceivedBatch):
+            self._accept_admission(request, reply)
+        elif sum(map(len, request.demands)) <= _MAX_INLINE_DEMAND_BYTES:
+            self._accept_admission(run_steps(request.decode_demands()), reply)
         else:
-            self._handle_admission(request, reply, was_held=False)
+            add_task = functools.partial(self.decisions.run_slowly, request.user, request.decode_demands())
+            self._queue_call(reply, add_task, functools.partial(self._accept_admission, reply=reply))
 
     def advance(self) -> int:
         """Run some steps of the tasks. Return the monotonic time of the next work."""
@@ -182,6 +208,13 @@ class Scheduler:
             return None
         goodput = cluster.goodput * min(table.running_count / max(cluster.running_count, 1), 1)
         return 0.8 * (self.admission.conditions.capacity or goodput) + 0.2 * goodput
+
+    def _accept_admission(self, request: _AdmissionRequest, reply: Reply) -> None:
+        if self.admission.exceeds_quota(request.user, len(request.members) if isinstance(request, AdmitBatch) else 1):
+            self._hold_admission(request, reply)
+        else:
+            with fail_on_error(reply):
+                self._handle_admission(request, reply, was_held=False)
 
     def _hold_admission(self, request: _AdmissionRequest, reply: Reply) -> None:
         self._held_admissions.append((self._environment.read_clock() + self._status_delay_ns, request, reply))

@@ -8,7 +8,7 @@ import numpy as np
 
 from qlease.catalog.leader import TICK_NS, build_route_model, compute_status_delay_ns, create_client
 from qlease.catalog.planning.reports import ClusterConditions
-from qlease.catalog.planning.scheduler import Scheduler
+from qlease.catalog.planning.scheduler import ReceivedRequest, Scheduler
 from qlease.catalog.refusal_log import RefusalLog
 from qlease.catalog.regional.messages import SYNC_INTERVAL_NS, RegionReport, RegionUpdate
 from qlease.catalog.regional.reconciler import RegionalReconciler
@@ -17,7 +17,7 @@ from qlease.catalog.state.regions import AdmissionOutcome, Change
 from qlease.model.errors import UnavailableError
 from qlease.model.steps import run_steps
 from qlease.model.time_units import SECOND
-from qlease.protocol.catalog_api import SchedulerRequest, User
+from qlease.protocol.catalog_api import User
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.compression import decompress_frame
 from qlease.protocol.layout import Layout, get_coordinator, get_node_index
@@ -45,8 +45,8 @@ _PROBE_TIMEOUT_NS = FIRST_RETRY_NS * 3 // 4
 
 _logger = logging.getLogger(__name__)
 
-_request_decoder: msgspec.msgpack.Decoder[SchedulerRequest | GetReplicaStatus] = msgspec.msgpack.Decoder(
-    SchedulerRequest | GetReplicaStatus
+_request_decoder: msgspec.msgpack.Decoder[ReceivedRequest | GetReplicaStatus] = msgspec.msgpack.Decoder(
+    ReceivedRequest | GetReplicaStatus
 )
 
 
@@ -245,7 +245,7 @@ class SchedulerNode:
         leader = self._session.active_node if self.scheduler is None else None
         return ReplicaStatus(leader, self._session.epoch, self._is_serving, True, 0, 0)
 
-    def _handle_request(self, request: SchedulerRequest | GetReplicaStatus, reply: Reply) -> None:
+    def _handle_request(self, request: ReceivedRequest | GetReplicaStatus, reply: Reply) -> None:
         if isinstance(request, GetReplicaStatus):
             reply.send(self._build_status())
             if not self._is_serving:

@@ -37,7 +37,7 @@ from qlease.model.errors import (
     StaleCredentialsError,
     UnavailableError,
 )
-from qlease.model.program import ProgramStatus, derive_program_id
+from qlease.model.program import Demand, ProgramStatus, derive_program_id
 from qlease.protocol.blobs import PackedBlob
 from qlease.protocol.catalog_api import (
     ADMISSION_LAPSE_S,
@@ -74,6 +74,8 @@ MAX_KEY_ATTEMPT_COUNT = 32
 MAX_REQUEST_AGE_S = 0.9 * REFUSAL_LIFETIME_S
 # A sixth of the time after which the catalog lets an admission lapse.
 RENEWAL_INTERVAL_S = 0.5
+# Decoding or hashing a demand with more edges takes over 0.1 ms.
+MAX_NARROW_EDGE_COUNT = 1000
 
 
 class Admission(NamedTuple):
@@ -197,7 +199,12 @@ class Submitter:
             payload = await self._encode_request(
                 body, request.layout, max_program_count, max_memory_bytes, is_accepted, batch_id
             )
-            return msgspec.msgpack.decode(await self._run_compiler(payload), type=list[CompileResponse])
+            encoded_responses = msgspec.msgpack.decode(await self._run_compiler(payload), type=list[msgspec.Raw])
+        responses = []
+        for encoded in encoded_responses:
+            responses.append(response := msgspec.msgpack.decode(encoded, type=CompileResponse))
+            await _yield_if_wide(response.demand)
+        return responses
 
     async def _fetch_recent_layout(self) -> Layout:
         """Return a layout with the testbed of every acknowledged update, which waits for older maps to expire."""
@@ -270,12 +277,13 @@ class Submitter:
         self, attempts: Sequence[SubmissionAttempt], compiled: Sequence[CompileResponse]
     ) -> Admission:
         """Get admissions for all programs or for none. They lapse unless `create_program` follows."""
-        identity, demands = attempts[0].request.identity, list(dict.fromkeys(item.demand for item in compiled))
-        members = [
-            BatchMember(attempt.program_id, demands.index(item.demand), item.memory_bytes)
-            for attempt, item in zip(attempts, compiled, strict=True)
-        ]
-        return await self._request_admission(AdmitBatch(members, identity.user.name, demands, identity.token_hash))
+        identity, members, indexes = attempts[0].request.identity, [], dict[Demand, int]()
+        for attempt, item in zip(attempts, compiled, strict=True):
+            index = indexes.setdefault(item.demand, len(indexes))
+            members.append(BatchMember(attempt.program_id, index, item.memory_bytes))
+            await _yield_if_wide(item.demand)
+        request = AdmitBatch(members, identity.user.name, list(indexes), identity.token_hash)
+        return await self._request_admission(request)
 
     @contextlib.asynccontextmanager
     async def hold_admissions(self, attempts: Sequence[SubmissionAttempt]) -> AsyncIterator[None]:
@@ -425,3 +433,9 @@ class Submitter:
     async def compile_body(self, body: bytes, layout: Layout | None = None) -> CompileResponse:
         payload = await self._encode_request(body, layout)
         return decode_compile_response(await self._run_compiler(payload))
+
+
+async def _yield_if_wide(demand: Demand) -> None:
+    """Let other requests run between the programs of a batch, which may have a million edges in all."""
+    if len(demand.edges) + len(demand.signal_edges) > MAX_NARROW_EDGE_COUNT:
+        await asyncio.sleep(0)

@@ -64,11 +64,10 @@ class DeadlineChecker:
         self._max_user_window = network.model.settings.lease_window * USER_WINDOW_FACTOR * shard_count
 
     def check_idle_program(self, program: ScheduledProgram, footprint: Footprint, deadline_s: float) -> None:
-        """The refusals on an idle testbed are permanent, so they omit the measured round trips, which can change."""
         network = self._network
         estimate_time_s = partial(estimate_run_time_s, network, load=Load(network))
         reservations = [self._guard.build_reservation(program, {footprint: 1})]
-        if self._estimate_needed_s(reservations, estimate_time_s) > deadline_s:
+        if self._exceeds_idle_time(reservations, estimate_time_s, deadline_s):
             needed_s = self._compute_admitted_deadline_s(reservations, estimate_time_s)
             raise ProgramRefusedError(
                 f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the program needs {needed_s:g} s "
@@ -90,7 +89,7 @@ class DeadlineChecker:
         ]
         demands, count = dict.fromkeys(program.demand for program in programs), len(programs)
         waits_s = {demand: sampling.compute_batch_wait_s(programs, demand) for demand in demands}
-        if max(waits_s.values()) + self._estimate_needed_s(reservations, estimate_time_s) > deadline_s:
+        if self._exceeds_idle_time(reservations, estimate_time_s, deadline_s - max(waits_s.values())):
             needed_s = self._compute_admitted_deadline_s(reservations, estimate_time_s, max(waits_s.values()))
             raise ProgramRefusedError(
                 f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the {count} programs of the batch "
@@ -118,9 +117,7 @@ class DeadlineChecker:
         needed_s = self._estimate_needed_s(reservations, cache(self._estimate_run_time_s))
         if needed_s > deadline_s:
             detail = f"under the present load the program needs {needed_s:.3g} s, but deadline_s = {deadline_s:g}"
-            estimate_time_s = partial(estimate_network_time_s, self._network)
-            network_s = max(_sum_times_s(item, estimate_time_s) for item in reservations)
-            if network_s > _MIN_REPORTED_NETWORK_SHARE * needed_s:
+            if (network_s := self._estimate_network_s(reservations)) > _MIN_REPORTED_NETWORK_SHARE * needed_s:
                 detail += f"; the measured round trips between its workers and relays take {network_s:.3g} s"
             raise build_refusal("link", detail, needed_s - deadline_s)
         if sampled := [program for program in programs if program.demand.sampling_cost_s > 0]:
@@ -250,13 +247,37 @@ class DeadlineChecker:
             needed_s = max(needed_s, DEADLINE_SAFETY_FACTOR * time_s + reserve_s)
         return needed_s
 
+    def _exceeds_idle_time(
+        self, reservations: list[Reservation], estimate_time_s: Callable[[Footprint], float], allowed_s: float
+    ) -> bool:
+        """Return whether a refusal is permanent. Load or a fault may have raised the measured round trips.
+
+        They therefore count only while no program is admitted, and only if they are a small part of the time.
+        """
+        if self._estimate_needed_s(reservations, estimate_time_s) > allowed_s:
+            return True
+        if self._table.programs:
+            return False
+        needed_s = self._estimate_measured_s(reservations, estimate_time_s)
+        is_network_slow = self._estimate_network_s(reservations) > _MIN_REPORTED_NETWORK_SHARE * needed_s
+        return needed_s > allowed_s and not is_network_slow
+
+    def _estimate_network_s(self, reservations: list[Reservation]) -> float:
+        return max(_sum_times_s(item, partial(estimate_network_time_s, self._network)) for item in reservations)
+
+    def _estimate_measured_s(
+        self, reservations: list[Reservation], estimate_time_s: Callable[[Footprint], float]
+    ) -> float:
+        """Like `_estimate_needed_s`, with the measured round trips."""
+        return self._estimate_needed_s(
+            reservations, lambda footprint: add_network_time_s(self._network, footprint, estimate_time_s(footprint))
+        )
+
     def _compute_admitted_deadline_s(
         self, reservations: list[Reservation], estimate_time_s: Callable[[Footprint], float], wait_s: float = 0.0
     ) -> float:
         """Return what an idle cluster admits with its measured round trips, rounded up to three significant digits."""
-        needed_s = wait_s + self._estimate_needed_s(
-            reservations, lambda footprint: add_network_time_s(self._network, footprint, estimate_time_s(footprint))
-        )
+        needed_s = wait_s + self._estimate_measured_s(reservations, estimate_time_s)
         return float(decimal.Context(3, decimal.ROUND_CEILING).create_decimal(needed_s))
 
     def _sum_reserved_windows(self, programs: list[ScheduledProgram]) -> int:

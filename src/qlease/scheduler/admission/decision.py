@@ -23,7 +23,7 @@ from qlease.scheduler.admission.memory import MemoryBudget
 from qlease.scheduler.admission.route_latency import check_route_latency
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import Network
-from qlease.scheduler.placement.planner import Plan, get_placement_key, plan_on_idle_network
+from qlease.scheduler.placement.planner import Plan, get_placement_key, is_costly_to_plan, plan_on_idle_network
 from qlease.scheduler.reservations.dispatch import Dispatcher
 from qlease.scheduler.reservations.program import Blocker, ScheduledProgram
 from qlease.scheduler.reservations.shares import Account
@@ -147,10 +147,10 @@ class Admission:
         """
         starts, network = dict[ScheduledProgram, tuple[Plan, Blocker | None]](), self._complete_network
         groups = defaultdict[Hashable, list[ScheduledProgram]](list)
-        for program in _select_distinct(programs, lambda demand: get_placement_key(network, demand))[1:]:
+        for program in (yield from _select_distinct(programs, lambda demand: get_placement_key(network, demand)))[1:]:
             groups[get_placement_key(network, replace(program.demand, edges=()))].append(program)
         for members in groups.values():
-            if union := _merge_edges(members):
+            if union := (yield from _merge_edges(members)):
                 with contextlib.suppress(ProgramRefusedError):
                     start = yield from self.plan_admission(union)
                     check_route_latency(network.model, start[0].placement)
@@ -169,7 +169,7 @@ class Admission:
         """
         dispatcher, batches, network = self._dispatcher, self._dispatcher.batches, self._complete_network
         idle_plans: SequencePlans = {}
-        for program in (distinct_programs := _select_distinct(programs, lambda demand: demand)):
+        for program in (distinct_programs := (yield from _select_distinct(programs, lambda demand: demand))):
             if idle_plans:
                 yield
             with _name_program(programs, program):
@@ -302,19 +302,25 @@ class Admission:
             raise build_refusal(blocker.resource, detail, wait_s - 0.9 * self._max_backlog_s)
 
 
-def _select_distinct(programs: list[ScheduledProgram], get_key: Callable[[Demand], Hashable]) -> list[ScheduledProgram]:
+def _select_distinct(programs: list[ScheduledProgram], get_key: Callable[[Demand], Hashable]) -> Steps[list[ScheduledProgram]]:
     """Return the first of `programs` for each key."""
     if len(programs) == 1:
         return programs
     selected: dict[Hashable, ScheduledProgram] = {}
     for program in programs:
         selected.setdefault(get_key(program.demand), program)
+        if is_costly_to_plan(program.demand):
+            yield
     return list(selected.values())
 
 
-def _merge_edges(programs: list[ScheduledProgram]) -> ScheduledProgram | None:
+def _merge_edges(programs: list[ScheduledProgram]) -> Steps[ScheduledProgram | None]:
     """Return a program like the first of `programs` with the edges of all, unless that would save little planning."""
-    counts = {(first, second): count for item in programs for first, second, count in item.demand.edges}
+    counts: dict[tuple[int, int], int] = {}
+    for program in programs:
+        counts.update(((first, second), count) for first, second, count in program.demand.edges)
+        if is_costly_to_plan(program.demand):
+            yield
     if not 0 < _MIN_UNION_SAVING * len(counts) <= sum(len(program.demand.edges) for program in programs):
         return None
     program, edges = programs[0], tuple((*parts, count) for parts, count in sorted(counts.items()))

@@ -3,6 +3,7 @@
 import functools
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from operator import itemgetter
 
 import numpy as np
 
@@ -210,5 +211,5 @@ def estimate_nominal_times(network: Network, demand: Demand) -> tuple[float, flo
     """Return the chain time and the duration of `demand` if each edge had a typical link to itself."""
     chain_s = demand.local_path_ns / SECOND + demand.remote_depth * network.nominal_pair_s
     chain_s += demand.correction_wait_count * network.nominal_correction_s
-    link_s = max((count for _, _, count in demand.edges), default=0) * network.typical_generation_s
+    link_s = max(map(itemgetter(2), demand.edges), default=0) * network.typical_generation_s
     return chain_s, max(chain_s, link_s, 1e-6)
