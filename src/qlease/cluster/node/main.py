@@ -145,7 +145,8 @@ async def serve_node(
     if is_replica and not config.is_local:
         cleanup.callback(asyncio.create_task(record_process_start(data_directory, time.time(), last_entry_at)).cancel)
     cleanup.callback(asyncio.create_task(priorities.lower_session_share(name)).cancel)
-    await _run_until_signal([runner.wait_for_failure(), collect_garbage_when_idle(), *coroutines])
+    collection = collect_garbage_when_idle(has_placements=get_role(name) in ("catalog", "scheduler"))
+    await _run_until_signal([runner.wait_for_failure(), collection, *coroutines])
     if is_replica:
         storage.prepare_exit()
     if isinstance(probes.router, WorkerHost):

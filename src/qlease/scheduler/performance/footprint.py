@@ -1,6 +1,5 @@
 """What a placed program needs from each resource."""
 
-import functools
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from operator import itemgetter
@@ -10,7 +9,7 @@ import numpy as np
 from qlease.model.program import Demand
 from qlease.model.time_units import SECOND
 from qlease.scheduler.performance.network import FloatArray, IntArray, Network
-from qlease.scheduler.performance.route_model import Route, RouteProfile
+from qlease.scheduler.performance.route_model import Route
 
 # Operations choose among an edge's routes by their bookings, so the busiest gets more than its planned share.
 _ROUTE_IMBALANCE_FACTOR = 1.1
@@ -24,7 +23,7 @@ class Footprint:
     longest dependency chain, and `duration_s` the least that it takes alone on the testbed.
     `max_chain_s` is `chain_s` if that chain has the slowest remote operations. `max_step_s` bounds the expected time
     between two results on an idle testbed, and `max_pair_s` the expected time for which one operation waits for its
-    pairs. `route_shares` has the resources and the profile of each route, and the number of operations that take it.
+    pairs. Work on `resources[i]` delays the program by `delay_factors[i]` times its duration.
 
     A remote operation takes `visits[i]` pairs of `resources[i]` on average. One on the chain takes `step_s` on an idle
     testbed, and the program has `parallelism` remote operations for each of those. Its processors and routes are in
@@ -42,7 +41,8 @@ class Footprint:
     mean_hop_count: float
     has_alternative_routes: bool
     max_chain_s: float
-    route_shares: list[tuple[list[int], RouteProfile, float]]
+    delay_factors: FloatArray
+    makes_bookings: bool
     pair_count: float
     max_step_s: float
     max_pair_s: float
@@ -64,20 +64,6 @@ class Footprint:
     def utilization(self) -> FloatArray:
         """The share of each of `resources` that the program uses while nothing slows it."""
         return self.work_s / self.duration_s
-
-    @functools.cached_property
-    def delay_factors(self) -> FloatArray:
-        """For each of `resources`, the factor by which work there delays the program."""
-        backlogs_s: defaultdict[int, float] = defaultdict(float)
-        for resources, profile, share in self.route_shares:
-            for resource, work_s, factor in zip(resources, profile.work_s, profile.backlog_factors, strict=True):
-                backlogs_s[resource] += share * work_s * factor
-        factors: FloatArray = np.array([backlogs_s[resource] for resource in self.resources.tolist()]) / self.work_s
-        return factors * (_ROUTE_IMBALANCE_FACTOR if self.has_alternative_routes else 1)
-
-    @functools.cached_property
-    def makes_bookings(self) -> bool:
-        return any(profile.is_booked for _, profile, _ in self.route_shares)
 
     @property
     def queue_share(self) -> float:
@@ -106,10 +92,10 @@ class FootprintBuilder:
         # By route, the time of one operation and the number of those.
         self._pair_times_s: list[tuple[float, float]] = []
         self._correction_times_s: list[tuple[float, float]] = []
-        self._route_shares: list[tuple[list[int], RouteProfile, float]] = []
+        self._backlogs_s: defaultdict[int, float] = defaultdict(float)
         self._link_work_s = self._hop_count = self._pair_count = self._max_latency_s = 0.0
         self._operation_count = 0
-        self._has_alternative_routes = False
+        self._has_alternative_routes = self._makes_bookings = False
 
     def add_edge(self, routes: tuple[Route, ...], operation_count: int) -> None:
         model, works_s, first_processor = self._model, self._works_s, self._network.link_count
@@ -120,9 +106,10 @@ class FootprintBuilder:
             share = operation_count * repeat_count / len(routes)
             self._passed_processors.update(route)
             resources = [*profile.links, *(first_processor + processor for processor in route)]
-            for resource, work_s in zip(resources, profile.work_s, strict=True):
+            for resource, work_s, factor in zip(resources, profile.work_s, profile.backlog_factors, strict=True):
                 works_s[resource] += share * work_s
-            self._route_shares.append((resources, profile, share))
+                self._backlogs_s[resource] += share * work_s * factor
+            self._makes_bookings |= profile.is_booked
             self._link_work_s += share * profile.link_work_s
             self._pair_times_s.append((profile.pair_s, share))
             self._correction_times_s.append((profile.correction_s, share))
@@ -134,6 +121,7 @@ class FootprintBuilder:
         network, demand, works_s = self._network, self._demand, self._works_s
         used = sorted(resource for resource, work_s in works_s.items() if work_s)
         resources, work_s = np.array(used, np.intp), np.array([works_s[resource] for resource in used])
+        imbalance = _ROUTE_IMBALANCE_FACTOR if self._has_alternative_routes else 1
         divisor = max(self._operation_count, 1)
         local_s = _estimate_local_path_s(network, demand, self._processors)
         get_delay_s, processors = network.one_way_delay_s.item, self._processors
@@ -162,7 +150,8 @@ class FootprintBuilder:
             mean_hop_count=self._hop_count / divisor,
             has_alternative_routes=self._has_alternative_routes,
             max_chain_s=local_s + max_pairs_s + max_trips_s + hidden_s,
-            route_shares=self._route_shares,
+            delay_factors=np.array([self._backlogs_s[item] / works_s[item] * imbalance for item in used]),
+            makes_bookings=self._makes_bookings,
             pair_count=self._pair_count,
             max_step_s=max([self._max_latency_s, *(time_s for time_s, _ in signals_s)]) + local_s,
             max_pair_s=max(self._pair_times_s, default=(0.0,))[0],
