@@ -54,7 +54,7 @@ class DecisionQueue:
 
     @property
     def has_work(self) -> bool:
-        return bool(self.tasks) or self._is_dispatch_due
+        return bool(self.tasks or self._reconciler.dispatcher.approximate_plans) or self._is_dispatch_due
 
     @property
     def _is_dispatch_due(self) -> bool:
@@ -64,6 +64,10 @@ class DecisionQueue:
 
     def run_tasks(self) -> None:
         """Run one turn's steps."""
+        dispatcher = self._reconciler.dispatcher
+        for program, plan in dispatcher.approximate_plans:
+            self.tasks.add_task(dispatcher.refine_plan(program, plan), program.user, is_slow=True)
+        dispatcher.approximate_plans.clear()
         if self._is_dispatch_due:
             self._is_dispatching = True
             self.tasks.add_task(self._dispatch_programs(), is_urgent=True)

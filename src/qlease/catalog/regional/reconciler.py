@@ -288,7 +288,7 @@ class RegionalReconciler(ProgramReconciler):
         program.is_foreign = record.region != self._region
         self._store_record(record)
         if program.is_waiting and record.reserved_placement is not None:
-            program.fixed_plan = self._measure_reserved_plan(record)
+            program.fixed_plan = self._restore_reserved_plan(program, record)
         elif program.is_waiting and record.version:
             program.waiting_since_s = program.suspended_at_s = self.read_time_s()
         elif record.holders:
@@ -296,11 +296,14 @@ class RegionalReconciler(ProgramReconciler):
         if not record.is_adopted:
             self.dispatcher.quota_gate.remove_program(program)
 
-    def _measure_reserved_plan(self, record: CatalogEntry) -> Plan | None:
+    def _restore_reserved_plan(self, program: ScheduledProgram, record: CatalogEntry) -> Plan | None:
+        """The admission of a provisional deadline needs the exact plan."""
         assert record.reserved_placement is not None
         if describe_placement_defect(record.demand, record.reserved_placement):
             return None
-        return run_steps(measure_placement(self.dispatcher.network, record.demand, record.reserved_placement))
+        if record.is_provisional:
+            return run_steps(measure_placement(self.dispatcher.network, record.demand, record.reserved_placement))
+        return run_steps(self.dispatcher.restore_plan(program, record.reserved_placement))
 
     def _decide_provisional(self, record: CatalogEntry) -> None:
         program = ScheduledProgram(record.program_id, record.user, record.demand, record.admitted_at_s)
@@ -317,7 +320,7 @@ class RegionalReconciler(ProgramReconciler):
         if record.reserved_placement is None:
             self._session.propose(RemoveRecords([program.id]))
         else:
-            program.fixed_plan = self._measure_reserved_plan(record)
+            program.fixed_plan = self._restore_reserved_plan(program, record)
             self.admit_provisional([program], handle_decision)
 
     def _drop_program(self, program_id: str, *, is_charged: bool = False) -> None:

@@ -50,6 +50,7 @@ class Footprint:
     step_s: float
     parallelism: float
     regions: tuple[int, ...]
+    is_approximate: bool = False
 
     @property
     def spans_regions(self) -> bool:

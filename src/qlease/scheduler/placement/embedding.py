@@ -9,6 +9,8 @@ from typing import TYPE_CHECKING, NamedTuple
 import numpy as np
 import rustworkx
 
+from qlease.model.steps import Steps, run_steps
+
 # The compiler uses this module, and must not load SciPy.
 if TYPE_CHECKING:
     from qlease.scheduler.performance.network import FloatArray, IntArray
@@ -28,6 +30,7 @@ _MAX_LOOKAHEAD_PART_COUNT = 12
 _MAX_SMALL_PART_COUNT = 8
 _WEIGHT_LEVEL_COUNT = 3
 _CACHED_SHAPE_COUNT = 1024
+_PARTS_PER_STEP = 16
 
 
 @dataclass(frozen=True)
@@ -59,27 +62,32 @@ class _Step(NamedTuple):
 
 def solve_embedding(problem: EmbeddingProblem) -> IntArray:
     """Return a distinct processor for each part. An assignment of finite cost must exist."""
+    return run_steps(search_embedding(problem))
+
+
+def search_embedding(problem: EmbeddingProblem) -> Steps[IntArray]:
+    """Like `solve_embedding`, in steps."""
     part_count = len(problem.weights)
     width = min(max(_BEAM_AREA // part_count, _MIN_BEAM_WIDTH), _MAX_BEAM_WIDTH)
-    steps = _list_steps_by_connectivity(problem.weights)
-    assignment = _search_beam(problem, steps, width)
+    steps = yield from _list_steps_by_connectivity(problem.weights)
+    assignment = yield from _search_beam(problem, steps, width)
     if assignment is None:
         # The sets of processors that fit are nested, so taking the most constrained part first cannot fail.
         order = np.argsort(np.isfinite(problem.part_costs).sum(axis=1), kind="stable")
-        assignment = _search_beam(problem, _list_steps(problem.weights, order), width)
+        assignment = yield from _search_beam(problem, (yield from _list_steps(problem.weights, order)), width)
     assert assignment is not None
     if part_count > _MAX_SMALL_PART_COUNT:
         return improve_by_exchanges(problem, assignment)
     if (problem.hop_counts[assignment[:, None], assignment][problem.weights > 0] == 1).all():
         return assignment
     # On an irregular testbed, a narrow beam often misses the few places where a cycle closes.
-    second_assignment = _search_beam(problem, steps, _WIDE_BEAM_WIDTH)
+    second_assignment = yield from _search_beam(problem, steps, _WIDE_BEAM_WIDTH)
     return assignment if second_assignment is None else second_assignment
 
 
-def _list_steps_by_connectivity(weights: FloatArray) -> list[_Step]:
+def _list_steps_by_connectivity(weights: FloatArray) -> Steps[list[_Step]]:
     if len(weights) > _MAX_SMALL_PART_COUNT:
-        return _list_steps(weights, _order_by_connectivity(weights))
+        return (yield from _list_steps(weights, (yield from _order_by_connectivity(weights))))
     # Part graphs with the same edges and similar weights share their steps.
     levels = np.ceil(weights * (_WEIGHT_LEVEL_COUNT / max(weights.max(), 1e-300))).astype(np.uint8)
     return _get_shape_steps(levels.tobytes(), len(weights))
@@ -88,45 +96,50 @@ def _list_steps_by_connectivity(weights: FloatArray) -> list[_Step]:
 @functools.lru_cache(_CACHED_SHAPE_COUNT)
 def _get_shape_steps(levels: bytes, part_count: int) -> list[_Step]:
     weights = np.frombuffer(levels, np.uint8).reshape(part_count, part_count).astype(np.float64)
-    return _list_steps(weights, _order_by_connectivity(weights))
+    return run_steps(_list_steps(weights, run_steps(_order_by_connectivity(weights))))
 
 
-def _order_by_connectivity(weights: FloatArray) -> IntArray:
+def _order_by_connectivity(weights: FloatArray) -> Steps[IntArray]:
     """Return the parts, each next one being the most strongly connected to those before it."""
     attachment = weights.sum(axis=1) * 1e-6
     order = []
-    for _ in range(len(weights)):
+    for number in range(1, len(weights) + 1):
+        if number % _PARTS_PER_STEP == 0:
+            yield
         order.append(int(attachment.argmax()))
         attachment += weights[order[-1]]
         attachment[order[-1]] = -np.inf
     return np.array(order, dtype=np.intp)
 
 
-def _list_steps(part_weights: FloatArray, order: IntArray) -> list[_Step]:
-    weights = part_weights[np.ix_(order, order)]
-    is_edge = weights > 0
-    has_cycle = is_edge.sum() // 2 >= len(order)
-    edge_distances = None
-    if has_cycle and not is_edge[0, 1:].all():
-        graph = rustworkx.PyGraph.from_adjacency_matrix(is_edge.astype(np.float64))
-        edge_distances = rustworkx.distance_matrix(graph, parallel_threshold=len(order) + 1, null_value=np.inf)
-    last_neighbors = (is_edge * np.arange(len(order))).max(axis=1)
-    steps = []
+def _list_steps(part_weights: FloatArray, order: IntArray) -> Steps[list[_Step]]:
+    count, graph, rows = len(order), rustworkx.PyGraph(), []
+    graph.add_nodes_from(range(count))
+    last_neighbors = np.zeros(count, np.intp)
     for step, part in enumerate(order.tolist()):
-        neighbors = np.flatnonzero(is_edge[step, :step])
-        neighbors = neighbors[weights[step, neighbors].argsort(kind="stable")[-_MAX_NEIGHBOR_COUNT:]]
-        if edge_distances is None or last_neighbors[step] <= step:
-            steps.append(_Step(part, neighbors.tolist(), [], []))
-        else:
-            is_open = (last_neighbors[:step] > step) & ~is_edge[step, :step]
-            open_steps = np.flatnonzero(is_open)[-_MAX_LOOKAHEAD_PART_COUNT:]
-            steps.append(
-                _Step(part, neighbors.tolist(), open_steps.tolist(), edge_distances[step, open_steps].tolist())
-            )
+        if (step + 1) % _PARTS_PER_STEP == 0:
+            yield
+        weights = part_weights[part, order]
+        adjacent = np.flatnonzero(weights > 0)
+        earlier, last_neighbors[step] = adjacent[adjacent < step], adjacent[-1] if len(adjacent) else 0
+        graph.add_edges_from_no_data([(other, step) for other in earlier.tolist()])
+        rows.append((part, earlier, earlier[weights[earlier].argsort(kind="stable")[-_MAX_NEIGHBOR_COUNT:]].tolist()))
+    if graph.num_edges() < count or graph.degree(0) == count - 1:
+        return [_Step(part, neighbors, [], []) for part, _, neighbors in rows]
+    steps = []
+    for step, (part, earlier, neighbors) in enumerate(rows):
+        if (step + 1) % _PARTS_PER_STEP == 0:
+            yield
+        is_open = (last_neighbors[:step] > step) & (last_neighbors[step] > step)
+        is_open[earlier] = False
+        open_steps = np.flatnonzero(is_open)[-_MAX_LOOKAHEAD_PART_COUNT:].tolist()
+        layers = rustworkx.bfs_layers(graph, [step]) if open_steps else []
+        distances = {other: distance for distance, layer in enumerate(layers) for other in layer}
+        steps.append(_Step(part, neighbors, open_steps, [distances.get(other, np.inf) for other in open_steps]))
     return steps
 
 
-def _search_beam(problem: EmbeddingProblem, steps: list[_Step], width: int) -> IntArray | None:
+def _search_beam(problem: EmbeddingProblem, steps: list[_Step], width: int) -> Steps[IntArray | None]:
     part_count, processor_count = problem.part_costs.shape
     widths = [width] * part_count
     # The first part has no edge yet by which to rank its processors, and the last needs only the best candidate.
@@ -136,6 +149,8 @@ def _search_beam(problem: EmbeddingProblem, steps: list[_Step], width: int) -> I
     beam = np.zeros((part_count, 1), dtype=np.intp)
     costs = np.zeros(1)
     for number, step in enumerate(steps):
+        if (number + 1) % _PARTS_PER_STEP == 0:
+            yield
         weights = problem.weights[step.part]
         totals = costs[:, None] + problem.part_costs[step.part]
         for neighbor in step.neighbors:

@@ -4,10 +4,11 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from qlease.model.steps import Steps, run_steps
 from qlease.scheduler.performance.footprint import estimate_nominal_times
 from qlease.scheduler.performance.network import FloatArray, IntArray, Network, compute_mean
 from qlease.scheduler.performance.queueing import compute_link_prices
-from qlease.scheduler.placement.embedding import EmbeddingProblem, solve_embedding
+from qlease.scheduler.placement.embedding import EmbeddingProblem, search_embedding
 from qlease.scheduler.placement.region import Region, get_whole_region, select_region
 from qlease.scheduler.policy import PlacementPolicy, PlacementRequest
 
@@ -32,25 +33,37 @@ _REFUSED_PRICE = 1e10
 class LoadAwarePolicy(PlacementPolicy):
     """Minimizes the time that one step of the program takes, plus the time that it costs the other programs."""
 
+    # The result of `prepare_search`, until `choose_processors` returns it.
+    _prepared: tuple[PlacementRequest, Sequence[int]] | None = None
+
     def choose_processors(self, request: PlacementRequest) -> Sequence[int]:
-        qubit_counts, region = request.demand.qubit_counts, _select_request_region(request)
-        part_costs = _compute_part_costs(request, region.processors)
-        if len(qubit_counts) == 1:
-            return [region.processors.item(part_costs.argmin())]
-        if len(qubit_counts) == 2 and (pair := self.choose_neighbors(request, region, part_costs)):
-            return pair
-        distances, hop_price = self.compute_distances(request, region)
-        distances.flat[region.unusable_pairs] += _UNUSABLE_PRICE * request.contention.step_s
-        for pair in request.unusable_pairs:
-            positions = np.flatnonzero(np.isin(region.processors, pair))
-            distances[np.ix_(positions, positions)] += _REFUSED_PRICE * request.contention.step_s
-        np.fill_diagonal(distances, 0)
-        problem = EmbeddingProblem(_build_weights(request), part_costs, distances, region.hop_counts, hop_price)
-        processors: list[int] = region.processors[solve_embedding(problem)].tolist()
-        return processors
+        prepared, self._prepared = self._prepared, None
+        return prepared[1] if prepared and prepared[0] is request else run_steps(self._search_processors(request))
 
     def prepare_search(self, request: PlacementRequest) -> Iterator[None]:
-        yield from _select_request_region(request).build_tables(len(request.demand.qubit_counts))
+        self._prepared = request, (yield from self._search_processors(request))
+
+    def _search_processors(self, request: PlacementRequest) -> Steps[Sequence[int]]:
+        def exclude_unusable_pairs(rows: slice) -> None:
+            distances[rows] += _UNUSABLE_PRICE * step_s * region.is_unusable[rows]
+
+        qubit_counts, region = request.demand.qubit_counts, _select_request_region(request)
+        part_costs, step_s = (yield from _compute_part_costs(request, region)), request.contention.step_s
+        if len(qubit_counts) == 1:
+            return [region.processors.item(part_costs.argmin())]
+        yield from region.build_tables()
+        if len(qubit_counts) == 2 and (pair := self.choose_neighbors(request, region, part_costs)):
+            return pair
+        distances, hop_price = yield from self.compute_distances(request, region)
+        yield from region.process_rows(exclude_unusable_pairs)
+        for pair in request.unusable_pairs:
+            positions = np.flatnonzero(np.isin(region.processors, pair))
+            distances[np.ix_(positions, positions)] += _REFUSED_PRICE * step_s
+        np.fill_diagonal(distances, 0)
+        weights = yield from _build_weights(request, region)
+        problem = EmbeddingProblem(weights, part_costs, distances, region.hop_counts, hop_price)
+        processors: list[int] = region.processors[(yield from search_embedding(problem))].tolist()
+        return processors
 
     def choose_neighbors(
         self, request: PlacementRequest, region: Region, part_costs: FloatArray
@@ -66,11 +79,17 @@ class LoadAwarePolicy(PlacementPolicy):
             return None
         return region.processors.item(ends[side, link]), region.processors.item(ends[1 - side, link])
 
-    def compute_distances(self, request: PlacementRequest, region: Region) -> tuple[FloatArray, float]:
+    def compute_distances(self, request: PlacementRequest, region: Region) -> Steps[tuple[FloatArray, float]]:
         """Return the price of an edge between each two processors of `region`, and the mean price of a further hop."""
+
+        def add_latencies(rows: slice) -> None:
+            distances[rows] -= prices.penalty_s
+            latencies_s = prices.delays_s[rows, None] + prices.delays_s + prices.mean_pair_s
+            distances[rows] += prices.latency_price * latencies_s**2
+
         prices, (firsts, seconds) = _EdgePrices(request, region), region.link_ends
-        distances = region.compute_route_prices(prices.hop_s, len(request.demand.qubit_counts)) - prices.penalty_s
-        distances += prices.latency_price * (prices.delays_s[:, None] + prices.delays_s + prices.mean_pair_s) ** 2
+        distances = yield from region.compute_route_prices(prices.hop_s, len(request.demand.qubit_counts))
+        yield from region.process_rows(add_latencies)
         distances[firsts, seconds] = distances[seconds, firsts] = prices.one_hop_s
         return distances, compute_mean(prices.hop_s)
 
@@ -120,28 +139,36 @@ def _compute_idle_hop_price_s(network: Network) -> float:
     return max(HOP_PENALTY * network.typical_generation_s, 2 * network.nominal_correction_s)
 
 
-def _build_weights(request: PlacementRequest) -> FloatArray:
+def _build_weights(request: PlacementRequest, region: Region) -> Steps[FloatArray]:
     """Return the symmetric matrix of each edge's share of the remote operations."""
     part_count = len(request.demand.qubit_counts)
-    weights = np.zeros((part_count, part_count))
+    weights = np.empty((part_count, part_count))
+    yield from region.process_rows(lambda rows: weights[rows].fill(0), part_count)
     edges = np.array(request.demand.edges, dtype=np.intp).reshape(-1, 3)
-    weights[edges[:, 0], edges[:, 1]] = edges[:, 2] / max(edges[:, 2].sum(), 1)
-    return weights + weights.T
+    weights[edges[:, 0], edges[:, 1]] = weights[edges[:, 1], edges[:, 0]] = edges[:, 2] / max(edges[:, 2].sum(), 1)
+    return weights
 
 
-def _compute_part_costs(request: PlacementRequest, processors: IntArray) -> FloatArray:
-    """Return the price of each part's data qubits and of their noise and speed, on each of `processors`."""
-    network, demand = request.network, request.demand
+def _compute_part_costs(request: PlacementRequest, region: Region) -> Steps[FloatArray]:
+    """Return the price of each part's data qubits and of their noise and speed, on each processor of `region`."""
+
+    def compute_rows(rows: slice) -> None:
+        counts = qubit_counts[rows]
+        occupancies = 1 - (free - counts) / capacities
+        costs = DATA_QUBIT_PRICE * request.contention.step_s * counts / capacities * occupancies**DATA_QUBIT_EXPONENT
+        if noise_excess is not None:
+            costs += _compute_idle_hop_price_s(network) * noise_excess[rows]
+        if demand.part_depths:
+            # A remote operation takes one gate and one measurement at each end.
+            step_counts = np.array(demand.part_depths[rows]) / max(demand.remote_depth, 1) + bool(demand.remote_depth)
+            excess_s = step_counts @ network.excess_durations_s[processors].T
+            costs += LATENCY_WEIGHT * (excess_s - excess_s.min(axis=1, keepdims=True))
+        part_costs[rows] = np.where(counts <= free, costs, np.inf)
+
+    network, demand, processors, noise_excess = request.network, request.demand, region.processors, None
     qubit_counts, free = np.array(demand.qubit_counts)[:, None], request.free_data_qubits[processors]
-    capacities = np.maximum(network.data_qubits[processors], 1)
-    occupancies = 1 - (free - qubit_counts) / capacities
-    costs = DATA_QUBIT_PRICE * request.contention.step_s * qubit_counts / capacities * occupancies**DATA_QUBIT_EXPONENT
+    capacities, part_costs = np.maximum(network.data_qubits[processors], 1), np.empty((len(qubit_counts), len(free)))
     if network.noise.has_uneven_processors:
-        excess = network.noise.compute_part_excess(demand, estimate_nominal_times(network, demand)[1], processors)
-        costs += _compute_idle_hop_price_s(network) * excess
-    if demand.part_depths:
-        # A remote operation takes one gate and one measurement at each end.
-        step_counts = np.array(demand.part_depths) / max(demand.remote_depth, 1) + bool(demand.remote_depth)
-        excess_s = step_counts @ network.excess_durations_s[processors].T
-        costs += LATENCY_WEIGHT * (excess_s - excess_s.min(axis=1, keepdims=True))
-    return np.where(qubit_counts <= free, costs, np.inf)
+        noise_excess = network.noise.compute_part_excess(demand, estimate_nominal_times(network, demand)[1], processors)
+    yield from region.process_rows(compute_rows, len(qubit_counts))
+    return part_costs

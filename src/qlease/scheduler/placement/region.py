@@ -2,13 +2,14 @@
 
 import functools
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import shortest_path
 
+from qlease.model.steps import Steps, process_slices
 from qlease.model.time_units import SECOND
 from qlease.scheduler.performance.network import UNREACHABLE, BoolArray, FloatArray, IntArray, Network, compute_mean
 
@@ -25,6 +26,8 @@ _MIN_EXACT_HOP_COUNT = 3
 _MAX_EXACT_HOP_COUNT = 8
 # Keeps the weight of a link without delay positive.
 _MIN_DELAY_S = 1e-15
+# The cells of a matrix that one step computes, in up to 10 ms.
+_CELLS_PER_STEP = 1 << 15
 
 
 class _Layer(NamedTuple):
@@ -39,7 +42,11 @@ class _Layer(NamedTuple):
 
 
 class Region:
-    """The subgraph that `processors` induce. Its matrices are indexed by position in `processors`."""
+    """The subgraph that `processors` induce. Its matrices are indexed by position in `processors`.
+
+    They are filled by `build_tables`, in blocks of rows, because those of 4,096 processors take seconds.
+    `is_unusable` estimates which pairs no route joins within the pair lifetime. Routing decides exactly.
+    """
 
     def __init__(self, network: Network, processors: IntArray) -> None:
         self._network = network
@@ -50,74 +57,109 @@ class Region:
         ends = positions[network.link_ends]
         self.links = np.flatnonzero(network.is_link_available & (ends >= 0).all(axis=1))
         self.link_ends = ends[self.links].T
-        graph = csr_array((np.ones(len(self.links)), tuple(self.link_ends.astype(np.int32))), shape=(size, size))
-        self.hop_counts: FloatArray = np.minimum(shortest_path(graph, directed=False, unweighted=True), UNREACHABLE)
-        self.max_hop_count = int(self.hop_counts[self.hop_counts < UNREACHABLE].max())
-        is_unusable = self._find_unusable_pairs()
-        self.unusable_pairs, self.is_link_unusable = np.flatnonzero(is_unusable), is_unusable[tuple(self.link_ends)]
-        self._get_layer = functools.cache(self._build_layer)
+        self.hop_counts: FloatArray = np.empty((size, size))
+        self.is_unusable: BoolArray = np.empty((size, size), np.bool_)
+        self.is_link_unusable: BoolArray = np.empty(0, np.bool_)
+        self._max_hop_count = 0
+        self._arcs = np.concatenate([self.link_ends, self.link_ends[::-1]], axis=1)
+        self._layers: list[_Layer] = []
+        # Concurrent searches share the work.
+        self._table_steps = self._iterate_table_steps()
 
-    def build_tables(self, part_count: int) -> Iterator[None]:
-        """Fill the caches of `compute_route_prices`, one step for each."""
-        for hop_count in range(1, min(_choose_exact_hop_count(part_count), self.max_hop_count) + 1):
-            yield
-            self._get_layer(hop_count)
+    def build_tables(self, part_count: int = 0) -> Steps[None]:
+        """Fill the matrices, and the tables of `compute_route_prices` for `part_count` parts unless that is 0."""
+        while not self._max_hop_count or (part_count and len(self._layers) < self._count_layers(part_count)):
+            if not next(self._table_steps):
+                yield
 
-    def compute_route_prices(self, link_prices: FloatArray, part_count: int) -> FloatArray:
+    def process_rows(self, process_slice: Callable[[slice], object], row_count: int | None = None) -> Steps[None]:
+        """Pass on blocks of the rows of a matrix with a column for each processor. By default it is square."""
+        size = len(self.processors)
+        return process_slices(size if row_count is None else row_count, _CELLS_PER_STEP // size + 1, process_slice)
+
+    def compute_route_prices(self, link_prices: FloatArray, part_count: int) -> Steps[FloatArray]:
         """Return the price of the cheapest route with the fewest hops between each two processors.
 
         `link_prices` has one for each of `links`.
         A good embedding of `part_count` parts has few long routes. Their price is an estimate: the highest exact one
         plus a mean link price for each further hop.
         """
-        exact_hop_count = _choose_exact_hop_count(part_count)
-        prices = np.where(self.hop_counts.ravel() > 0, np.inf, 0.0)
-        max_price = 0.0
-        for hop_count in range(1, min(exact_hop_count, self.max_hop_count) + 1):
-            layer = self._get_layer(hop_count)
-            np.minimum.at(prices, layer.pairs, prices[layer.prefixes] + link_prices[layer.links])
-            max_price = float(prices[layer.pairs].max())
-        further_counts = self.hop_counts - exact_hop_count
-        mean_price = compute_mean(link_prices)
-        return np.where(
-            further_counts > 0, max_price + further_counts * mean_price, prices.reshape(further_counts.shape)
-        )
 
-    def _build_layer(self, hop_count: int) -> _Layer:
-        size = len(self.processors)
-        tails, heads = np.concatenate([self.link_ends, self.link_ends[::-1]], axis=1)
-        is_last_hop = (self.hop_counts == hop_count - 1)[:, tails] & (self.hop_counts == hop_count)[:, heads]
-        sources, arcs = np.nonzero(is_last_hop)
-        return _Layer(sources * size + heads[arcs], sources * size + tails[arcs], arcs % len(self.links))
+        def initialize_prices(rows: slice) -> None:
+            prices[rows] = np.where(self.hop_counts[rows] > 0, np.inf, 0.0)
 
-    def _find_unusable_pairs(self) -> BoolArray:
-        """Estimate which pairs of processors no route joins within the pair lifetime. Routing decides exactly."""
+        def estimate_long_routes(rows: slice) -> None:
+            further_counts = self.hop_counts[rows] - _choose_exact_hop_count(part_count)
+            prices[rows] = np.where(further_counts > 0, max_price + further_counts * mean_price, prices[rows])
+
+        yield from self.build_tables(part_count)
+        prices, max_price, mean_price = np.empty(self.hop_counts.shape), 0.0, compute_mean(link_prices)
+        yield from self.process_rows(initialize_prices)
+        flat_prices = prices.ravel()
+        for layer in self._layers[: self._count_layers(part_count)]:
+            if prices.size > _CELLS_PER_STEP:
+                yield
+            np.minimum.at(flat_prices, layer.pairs, flat_prices[layer.prefixes] + link_prices[layer.links])
+            max_price = float(flat_prices[layer.pairs].max(initial=0))
+        yield from self.process_rows(estimate_long_routes)
+        return prices
+
+    def _count_layers(self, part_count: int) -> int:
+        return min(_choose_exact_hop_count(part_count), self._max_hop_count)
+
+    def _iterate_table_steps(self) -> Iterator[bool]:
+        """Yield True after the matrices and after each layer, and False between the blocks of those."""
+        size, max_hop_counts = len(self.processors), [1]
+        graph = csr_array((np.ones(self._arcs.shape[1]), tuple(self._arcs.astype(np.int32))), shape=(size, size))
+        compute_route_delays_s = self._build_delay_function()
+
+        def fill_rows(rows: slice) -> None:
+            hop_counts = shortest_path(graph, "D", unweighted=True, indices=np.arange(size)[rows])
+            self.hop_counts[rows] = np.minimum(hop_counts, UNREACHABLE)
+            max_hop_counts.append(int(hop_counts[hop_counts < UNREACHABLE].max()))
+            self.is_unusable[rows] = self._find_unusable_pairs(rows, compute_route_delays_s(rows))
+
+        yield from (False for _ in self.process_rows(fill_rows))
+        self.is_link_unusable, self._max_hop_count = self.is_unusable[tuple(self.link_ends)], max(max_hop_counts)
+        for hop_count in itertools.count(1):
+            yield True
+            blocks: list[_Layer] = []
+            yield from (False for _ in self.process_rows(functools.partial(self._add_block, blocks, hop_count)))
+            self._layers.append(_Layer(*map(np.concatenate, zip(*blocks, strict=True))))
+
+    def _add_block(self, blocks: list[_Layer], hop_count: int, rows: slice) -> None:
+        """Append the part of a layer whose routes begin at `rows`."""
+        (tails, heads), hop_counts = self._arcs, self.hop_counts[rows]
+        sources, arcs = np.nonzero((hop_counts == hop_count - 1)[:, tails] & (hop_counts == hop_count)[:, heads])
+        offsets = (rows.start + sources) * len(self.processors)
+        blocks.append(_Layer(offsets + heads[arcs], offsets + tails[arcs], arcs % max(len(self.links), 1)))
+
+    def _find_unusable_pairs(self, rows: slice, route_delays_s: FloatArray) -> BoolArray:
         network = self._network
         delays_s = network.one_way_delay_s[self.processors]
         budget_s = network.testbed.lifetime_ns / SECOND
         measurements_s = network.measurement_ns[self.processors] / SECOND
-        windows_s = budget_s - delays_s[:, None] - delays_s - np.maximum(measurements_s[:, None], measurements_s)
-        windows_s -= self._compute_route_delays_s()
+        windows_s = budget_s - delays_s[rows, None] - delays_s - np.maximum(measurements_s[rows, None], measurements_s)
+        windows_s -= route_delays_s
         if network.model.settings.is_pooling:
             # The reservation is a second trip over the same path, and a commit.
             windows_s = 2 * windows_s - budget_s - network.model.margin_ns / SECOND
-        hop_counts = np.maximum(self.hop_counts, 1)
+        hop_counts = np.maximum(self.hop_counts[rows], 1)
         spread = hop_counts - 1 if network.model.settings.swapping == "sequential" else np.log(hop_counts)
-        is_unusable: BoolArray = (windows_s < spread * network.typical_generation_s) & (self.hop_counts > 0)
+        is_unusable: BoolArray = (windows_s < spread * network.typical_generation_s) & (self.hop_counts[rows] > 0)
         return is_unusable
 
-    def _compute_route_delays_s(self) -> FloatArray:
-        """Return the least propagation delay between each two processors, over those that can swap."""
-        size, link_delays_s = len(self.processors), self._network.link_delay_s[self.links]
+    def _build_delay_function(self) -> Callable[[slice], FloatArray]:
+        """It returns the least propagation delay from some rows to each processor, over those that can swap."""
+        size, link_delays_s, hops = len(self.processors), self._network.link_delay_s[self.links], self.hop_counts
         if len(np.unique(link_delays_s)) == 1 and all(self._network.can_swap):
-            return np.where(self.hop_counts < UNREACHABLE, self.hop_counts * link_delays_s[0], np.inf)
-        tails, heads = np.concatenate([self.link_ends, self.link_ends[::-1]], axis=1).astype(np.int32)
+            return lambda rows: np.where(hops[rows] < UNREACHABLE, hops[rows] * link_delays_s[0], np.inf)
+        tails, heads = self._arcs.astype(np.int32)
         delays_s = np.tile(link_delays_s, 2) + _MIN_DELAY_S
         # A processor that cannot swap is entered at a second vertex, which no arc leaves.
         targets = np.arange(size, dtype=np.int32) + np.int32(size) * ~np.array(self._network.can_swap)[self.processors]
         graph = csr_array((delays_s, (tails, targets[heads])), shape=(2 * size, 2 * size))
-        route_delays_s: FloatArray = shortest_path(graph, "D", indices=np.arange(size))[:, targets]
-        return route_delays_s
+        return lambda rows: shortest_path(graph, "D", indices=np.arange(size)[rows])[:, targets]
 
 
 def _choose_exact_hop_count(part_count: int) -> int:

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from qlease.model.steps import Steps
 from qlease.scheduler.performance.network import FloatArray
 from qlease.scheduler.placement.load_aware import LoadAwarePolicy
 from qlease.scheduler.placement.region import Region
@@ -22,10 +23,10 @@ class ShortestPathPolicy(LoadAwarePolicy):
     def choose_neighbors(self, request: PlacementRequest, region: Region, part_costs: FloatArray) -> None:
         return None
 
-    def compute_distances(self, request: PlacementRequest, region: Region) -> tuple[FloatArray, float]:
+    def compute_distances(self, request: PlacementRequest, region: Region) -> Steps[tuple[FloatArray, float]]:
         hop_price = HOP_PRICE * request.contention.step_s
         link_prices = hop_price * request.network.generation_s[region.links] / request.network.typical_generation_s
-        return region.compute_route_prices(link_prices, len(request.demand.qubit_counts)), hop_price
+        return (yield from region.compute_route_prices(link_prices, len(request.demand.qubit_counts))), hop_price
 
     def choose_routes(
         self, request: PlacementRequest, source: int, destination: int, operation_count: int

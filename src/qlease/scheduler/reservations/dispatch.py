@@ -11,13 +11,15 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from qlease.model.errors import ProgramRefusedError
+from qlease.model.program import Placement
 from qlease.model.steps import Steps
 from qlease.scheduler.admission.batch_planner import BatchPlanner, SequencePlans
 from qlease.scheduler.admission.quota_gate import QuotaGate
 from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.network import IntArray, Network
+from qlease.scheduler.placement.approximation import approximate_placement
 from qlease.scheduler.placement.confinement import describe_qubit_shortage
-from qlease.scheduler.placement.planner import Plan, has_usable_routes, is_costly_to_plan, plan_program
+from qlease.scheduler.placement.planner import Plan, has_usable_routes, is_costly_to_plan, measure_placement, plan_program
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.backfill import ReservationTable
 from qlease.scheduler.reservations.capacity import Capacity, check_data_qubits
@@ -70,6 +72,9 @@ class Dispatcher:
         self.max_interactive_count = max(_MIN_INTERACTIVE_COUNT, _INTERACTIVE_SHARE * self.capacity.max_running_count)
         # A program that is not pinned gets these only if it fits nowhere else.
         self.avoided_processors: list[int] = []
+        # The results of `restore_plan` that await `refine_plan`.
+        self.approximate_plans: list[tuple[ScheduledProgram, Plan]] = []
+        self._has_updated_testbed = False
         self._next_review_at_s = 0.0
         self._on_change = on_change
         self._get_affinity_hop_counts = get_affinity_hop_counts
@@ -87,6 +92,30 @@ class Dispatcher:
         self._set_state(program, state, program.plan)
         if program.blocker is not None and self.is_interactive(program):
             self._next_review_at_s = 0.0
+
+    def restore_plan(self, program: ScheduledProgram, placement: Placement) -> Steps[Plan]:
+        """Return the plan of an earlier `placement`. Measuring a wide one takes too long to delay other decisions."""
+        if not is_costly_to_plan(program.demand):
+            return (yield from measure_placement(self.network, program.demand, placement))
+        yield
+        self.approximate_plans.append((program, plan := approximate_placement(self.network, program.demand, placement)))
+        return plan
+
+    def refine_plan(self, program: ScheduledProgram, approximate: Plan) -> Steps[None]:
+        """Replace `approximate` by its measured plan, wherever `program` still has it."""
+        if self.table.programs.get(program.id) is not program:
+            return
+        plan = yield from measure_placement(self.network, program.demand, approximate.placement)
+        if program.fixed_plan is approximate:
+            program.fixed_plan = plan
+        if program.plan is approximate and self.table.programs.get(program.id) is program:
+            self.table.refine_plan(program, plan)
+            self.shares.update_program(program)
+            if self._has_updated_testbed and not has_usable_routes(self.network, program.demand, plan.placement):
+                if program.is_running:
+                    self._suspend_program(program, None, self.deadlines.now_s)
+                else:
+                    self.table.set_plan(program, None)
 
     def remove_program(self, program: ScheduledProgram, *, is_charged: bool = True) -> None:
         if program.is_running:
@@ -138,12 +167,13 @@ class Dispatcher:
 
     def suspend_unfit_programs(self, now_s: float) -> None:
         """Suspend the restored programs whose routes or data qubits an update of the testbed has taken away."""
-        network = self.network
+        network, self._has_updated_testbed = self.network, True
         for program in reversed(self.table.list_running()):
             assert program.plan is not None
             processors = program.plan.footprint.processors
             has_qubits = (self.table.running_load.data_qubits[processors] <= network.data_qubits[processors]).all()
-            if not (has_qubits and has_usable_routes(network, program.demand, program.plan.placement)):
+            is_deferred = program.plan.footprint.is_approximate
+            if not (has_qubits and (is_deferred or has_usable_routes(network, program.demand, program.plan.placement))):
                 self._suspend_program(program, None, now_s)
 
     def shed_programs(self, now_s: float) -> None:

@@ -114,6 +114,13 @@ class ProgramTable:
         if plan is None and not program.is_successor:
             self.end_sequence(program)
 
+    def refine_plan(self, program: ScheduledProgram, plan: Plan) -> None:
+        """Replace the footprint of a running or waiting program's placement."""
+        assert program.plan is not None and program.plan.placement is plan.placement
+        self._count_program(program, -1)
+        program.plan = plan
+        self._count_program(program, 1)
+
     def set_sequence(self, programs: list[ScheduledProgram], plans: list[Plan]) -> None:
         """Reserve one of `plans` for each of `programs`. If the first runs, its plan must be the present one."""
         for program, plan in zip(programs, plans, strict=True):
