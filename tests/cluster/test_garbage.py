@@ -3,9 +3,11 @@ import gc
 import math
 import weakref
 
+import msgspec
 import pytest
 
 from qlease.cluster.node import garbage
+from qlease.model.program import Placement
 
 
 class Cycle:
@@ -34,5 +36,21 @@ def test_old_cycle_is_collected_only_when_idle_or_after_growth(is_idle, has_grow
     thresholds = gc.get_threshold()
     try:
         assert asyncio.run(is_cycle_collected()) == (is_idle or has_grown)
+    finally:
+        gc.set_threshold(*thresholds)
+
+
+def test_full_collection_does_not_visit_the_routes_of_decoded_placements():
+    async def count_tracked_edges():
+        task = asyncio.create_task(garbage.collect_garbage_when_idle(has_placements=True))
+        await asyncio.sleep(0)
+        encoded = msgspec.msgpack.encode(Placement((), tuple(((index, 0),) for index in range(1000))))
+        placements = [msgspec.msgpack.decode(encoded, type=Placement) for _ in range(200)]
+        task.cancel()
+        return sum(gc.is_tracked(edge) for placement in placements for edge in placement.routes)
+
+    thresholds = gc.get_threshold()
+    try:
+        assert asyncio.run(count_tracked_edges()) < 200 * 1000 // 2
     finally:
         gc.set_threshold(*thresholds)

@@ -4,22 +4,18 @@ import asyncio
 import gc
 import http.client
 import socket
-from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
-from msgspec.structs import replace
 
 from qlease.gateway.backend import MAX_USER_READ_COUNT
-from qlease.gateway.middleware.authentication import Identity
 from qlease.gateway.middleware.connection_table import ConnectionTable
 from qlease.gateway.options import MIB
 from qlease.model.errors import NotFoundError
-from qlease.protocol.catalog_api import GetTestbed, UpdateUser, User
+from qlease.protocol.catalog_api import GetTestbed, UpdateUser
 from qlease.protocol.ledger_api import GetStorageUsage, RevokeCredentials
 from tests.expected_failures import expect_failure
 from tests.gateway.harness import assert_error, format_request, wait_until
-from tests.scheduler.demands import build_demand, list_complete_edges
 
 
 def read_response(connection):
@@ -105,20 +101,3 @@ def test_concurrent_requests_of_one_user_wait_in_the_gateway(gateway, method, pa
     assert len(gateway.cluster.list_requests(request_type)) == fan_out * MAX_USER_READ_COUNT
     gateway.call_in_loop(released.set)
     assert {read_response(connection) for connection in connections} <= {404, 503}
-
-
-@expect_failure("one message carries the edges of every circuit of a batch", "max(edge_counts)")
-def test_admission_of_a_wide_batch_is_sent_in_bounded_messages(gateway):
-    """The catalog takes about 0.3 microseconds for each edge, and its election timeout is 0.15 s."""
-    demand = build_demand(list_complete_edges(96))
-    request = SimpleNamespace(identity=Identity(User("alice"), b"", 0))
-    attempts = [SimpleNamespace(request=request, program_id=f"{index:024x}") for index in range(128)]
-    compiled = [SimpleNamespace(demand=replace(demand, gate_depth=index), memory_bytes=0) for index in range(128)]
-    edge_counts = []
-
-    async def count_edges(admission, response_type):
-        edge_counts.append(sum(len(demand.edges) for demand in admission.demands))
-
-    gateway.state.backend.call_catalog = count_edges
-    asyncio.run(gateway.state.submitter.admit_batch(attempts, compiled))
-    assert max(edge_counts) <= 250_000

@@ -17,6 +17,7 @@ from qlease.catalog.messages import (
     decode_message,
     send_message,
 )
+from qlease.catalog.planning.scheduler import ReceivedBatch, ReceivedRequest
 from qlease.catalog.refusal_log import RefusalLog
 from qlease.catalog.regional.messages import SyncRegion
 from qlease.catalog.state.administration import ADMIN_NAME
@@ -26,7 +27,6 @@ from qlease.migrations.catalog.upgrade import UpgradeCoordinator, build_replay_r
 from qlease.model.errors import InvalidInputError, UnavailableError
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.catalog_api import (
-    AdmitBatch,
     AdmitProgram,
     ChangeMap,
     CheckAdmission,
@@ -48,7 +48,6 @@ from qlease.protocol.catalog_api import (
     RenewAdmissions,
     ReserveStorage,
     Retention,
-    SchedulerRequest,
     SetArchivePolicy,
     SetDrained,
     SetRetentionPeriod,
@@ -89,7 +88,7 @@ _Request = (
     | ListUsers
     | ListUnreachableShards
     | GetExcludedDevices
-    | SchedulerRequest
+    | ReceivedRequest
     | SyncRegion
     | RenewAdmissions
     | GetMemoryLimit
@@ -288,7 +287,7 @@ class CatalogService(ReplicatedService):
             case GetExcludedDevices():
                 processors, links = leader.devices.excluded
                 reply.send(ExcludedDevices(processors, frozenset(leader.testbed.links[link].ends for link in links)))
-            case CheckAdmission() | AdmitProgram() | AdmitBatch() | EstimateProgram():
+            case CheckAdmission() | AdmitProgram() | ReceivedBatch() | EstimateProgram():
                 if leader.scheduler is None:
                     raise UnavailableError("the gateway lacks the cluster map with the regional schedulers")
                 leader.scheduler.handle_request(request, reply)

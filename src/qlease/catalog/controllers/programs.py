@@ -22,7 +22,6 @@ from qlease.runtime.rpc.client import RequestClient
 from qlease.scheduler.admission.memory import MemoryBudget
 from qlease.scheduler.admission.sampling_deadlines import DeadlineJob
 from qlease.scheduler.performance.network import IntArray, Network
-from qlease.scheduler.placement.planner import measure_placement
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.dispatch import Dispatcher
 from qlease.scheduler.reservations.program import ScheduledProgram, State
@@ -217,7 +216,7 @@ class ProgramReconciler(abc.ABC):
             _logger.error("discarding the placement of program %s: %s", program.id, defect)
             version += 1
         elif placement is not None:
-            program.plan = yield from measure_placement(self.dispatcher.network, record.demand, placement)
+            program.plan = yield from self.dispatcher.restore_plan(program, placement)
             state = State.RUNNING
         self.dispatcher.add_program(program, state)
         self.dispatcher.quota_gate.add_program(program)

@@ -16,7 +16,14 @@ from qlease.model.errors import ProgramRefusedError, QleaseError
 from qlease.model.program import Demand
 from qlease.model.steps import Steps, run_steps
 from qlease.model.time_units import MICROSECOND, SECOND
-from qlease.protocol.catalog_api import AdmitBatch, AdmitProgram, BatchMember, CatalogRequest, CheckAdmission, EstimateProgram
+from qlease.protocol.catalog_api import (
+    AdmitBatch,
+    AdmitProgram,
+    BatchMember,
+    CatalogRequest,
+    CheckAdmission,
+    EstimateProgram,
+)
 from qlease.protocol.layout import Layout
 from qlease.protocol.node import Environment
 from qlease.protocol.storage_usage import estimate_disk_bytes

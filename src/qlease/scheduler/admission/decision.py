@@ -302,7 +302,9 @@ class Admission:
             raise build_refusal(blocker.resource, detail, wait_s - 0.9 * self._max_backlog_s)
 
 
-def _select_distinct(programs: list[ScheduledProgram], get_key: Callable[[Demand], Hashable]) -> Steps[list[ScheduledProgram]]:
+def _select_distinct(
+    programs: list[ScheduledProgram], get_key: Callable[[Demand], Hashable]
+) -> Steps[list[ScheduledProgram]]:
     """Return the first of `programs` for each key."""
     if len(programs) == 1:
         return programs

@@ -6,7 +6,7 @@ import numpy as np
 
 from qlease.model.steps import Steps, run_steps
 from qlease.scheduler.performance.footprint import estimate_nominal_times
-from qlease.scheduler.performance.network import FloatArray, IntArray, Network, compute_mean
+from qlease.scheduler.performance.network import FloatArray, Network, compute_mean
 from qlease.scheduler.performance.queueing import compute_link_prices
 from qlease.scheduler.placement.embedding import EmbeddingProblem, search_embedding
 from qlease.scheduler.placement.region import Region, get_whole_region, select_region

@@ -19,7 +19,13 @@ from qlease.scheduler.performance.footprint import Footprint
 from qlease.scheduler.performance.network import IntArray, Network
 from qlease.scheduler.placement.approximation import approximate_placement
 from qlease.scheduler.placement.confinement import describe_qubit_shortage
-from qlease.scheduler.placement.planner import Plan, has_usable_routes, is_costly_to_plan, measure_placement, plan_program
+from qlease.scheduler.placement.planner import (
+    Plan,
+    has_usable_routes,
+    is_costly_to_plan,
+    measure_placement,
+    plan_program,
+)
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.backfill import ReservationTable
 from qlease.scheduler.reservations.capacity import Capacity, check_data_qubits
