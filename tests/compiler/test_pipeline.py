@@ -158,3 +158,8 @@ def test_circuit_without_measurements_runs_for_timing_only(shots):
 def test_pipeline_imports_no_heavy_library():
     script = "import sys, qlease.compiler.pipeline; print({'qiskit', 'scipy', 'stim', 'mtkahypar'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", script], text=True).strip() == "set()"
+
+
+def test_fork_server_imports_what_a_default_program_needs():
+    script = "import sys, qlease.compiler.tasks; print('qlease.compiler.idle_planner' in sys.modules)"
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "True\n"
