@@ -102,6 +102,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [Batches](batches.md)
 - [Default executions on the routes that a program gets](executions-on-real-routes.md)
 - [The CPU time of small programs](small-programs.md)
+- [Taking coordination out of a small program's submission](early-admissions.md)
 
 ## Sampler
 

@@ -15,7 +15,8 @@ Six of the first 153 seeds ended so.
 | A deadline counted from the start of planning, which takes seconds for 128 circuits. The schedule then found it late. | It counts from the end of planning, which still precedes `submitted_at`. |
 | The named time was rounded to the nearest three digits, and omitted the measured round trips that the next check adds. | It includes them, and is rounded up. |
 
-A deadline that only the measured round trips exclude still gets 429, because they can change.
+A deadline that only the measured round trips excluded still got 429, in one seed of 200. It now gets 422 while no program is admitted and those are at most a quarter of the needed time.
+Otherwise load or a fault may have raised them. The test is `test_idle_cluster_refuses_a_deadline_permanently_unless_its_network_is_slow`.
 
 ## Tests
 

@@ -7,5 +7,4 @@
 - Option not taken: ending the cycle after one costly plan. The first blocked programs would be due again by then, and later ones might never be planned.
 - Cost: one more review for each costly plan at most, and narrow programs can take qubits ahead of wide ones that have no reservation.
 - Test: `test_batch_starts_after_at_most_one_further_wide_plan`.
-- Still open: a wide program waits for the wide ones of the cycle in progress. Also, 128 different circuits with 1.2 million edges together reach the catalog in one message,
-  which took it 0.34 s and caused five elections. Dividing it needs new messages, and a limit on edges would refuse batches that 0.7.0 accepts.
+- Still open: a wide program waits for the wide ones of the cycle in progress. The batch's admission also [caused elections](wide-batch-caused-elections.md).

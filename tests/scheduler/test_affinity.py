@@ -83,13 +83,13 @@ def test_first_placement_searches_from_few_processors_at_any_size(side, monkeypa
 
 
 def test_wide_program_builds_one_table_of_routes_in_each_step(monkeypatch):
-    network, built_counts, build_layer = build_network(LARGE), [0], Region._build_layer
+    network, built_counts, build_layer = build_network(LARGE), [0], Region._add_block
 
     def count_layer(*arguments):
         built_counts[-1] += 1
         return build_layer(*arguments)
 
-    monkeypatch.setattr(Region, "_build_layer", count_layer)
+    monkeypatch.setattr(Region, "_add_block", count_layer)
     demand = build_demand(list_chain_edges(120))
     for _ in plan_program(load_policy("load-aware"), network, demand, Load(network), network.data_qubits):
         built_counts.append(0)

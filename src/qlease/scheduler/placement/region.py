@@ -69,8 +69,8 @@ class Region:
     def build_tables(self, part_count: int = 0) -> Steps[None]:
         """Fill the matrices, and the tables of `compute_route_prices` for `part_count` parts unless that is 0."""
         while not self._max_hop_count or (part_count and len(self._layers) < self._count_layers(part_count)):
-            if not next(self._table_steps):
-                yield
+            next(self._table_steps)
+            yield
 
     def process_rows(self, process_slice: Callable[[slice], object], row_count: int | None = None) -> Steps[None]:
         """Pass on blocks of the rows of a matrix with a column for each processor. By default it is square."""
@@ -107,8 +107,8 @@ class Region:
     def _count_layers(self, part_count: int) -> int:
         return min(_choose_exact_hop_count(part_count), self._max_hop_count)
 
-    def _iterate_table_steps(self) -> Iterator[bool]:
-        """Yield True after the matrices and after each layer, and False between the blocks of those."""
+    def _iterate_table_steps(self) -> Iterator[None]:
+        """Fill the matrices, and then one layer after another."""
         size, max_hop_counts = len(self.processors), [1]
         graph = csr_array((np.ones(self._arcs.shape[1]), tuple(self._arcs.astype(np.int32))), shape=(size, size))
         compute_route_delays_s = self._build_delay_function()
@@ -119,12 +119,12 @@ class Region:
             max_hop_counts.append(int(hop_counts[hop_counts < UNREACHABLE].max()))
             self.is_unusable[rows] = self._find_unusable_pairs(rows, compute_route_delays_s(rows))
 
-        yield from (False for _ in self.process_rows(fill_rows))
+        yield from self.process_rows(fill_rows)
         self.is_link_unusable, self._max_hop_count = self.is_unusable[tuple(self.link_ends)], max(max_hop_counts)
         for hop_count in itertools.count(1):
-            yield True
+            yield
             blocks: list[_Layer] = []
-            yield from (False for _ in self.process_rows(functools.partial(self._add_block, blocks, hop_count)))
+            yield from self.process_rows(functools.partial(self._add_block, blocks, hop_count))
             self._layers.append(_Layer(*map(np.concatenate, zip(*blocks, strict=True))))
 
     def _add_block(self, blocks: list[_Layer], hop_count: int, rows: slice) -> None:
