@@ -11,6 +11,7 @@
   - New runs start from a queue, for at most 2 ms in a turn. A controller no longer scans its waiting runs for each grant.
 - Wrong guess: that the backlog of grants was the whole cause. The last two changes alone left 7,164 rollbacks. A log of the timers' lateness then showed a heap of only 10 to 35 timers.
 - Result: 795 and 927 rollbacks, 141,262 and 132,564 operations, and no gap, in two runs on eight shared cores.
-- Open: nothing limits the small crossing programs that run at once. When the backbone's turns grow so long that it announces its time late, the regions have its runs rolled back
-  as `backbone_silent`. That timeout cannot simply go, because a region computes none of its own runs meanwhile. The limit belongs in the scheduler.
-- Tests: `tests/devices/test_grant_backlog.py`.
+- Second fix: [the schedulers limit crossing programs](../crossing-programs.md#admission), small ones too. That left 32 rollbacks, all in the first burst, with 176,251 operations.
+- A related loop: a backbone whose turns took 150 ms sent every step late. Its lead follows the median of 32 receipts, and each epoch gave it only one. It now follows three slow receipts in a row.
+- Open: a backbone whose every turn takes over 200 ms, even an empty one, is taken for silent again and again. That timeout cannot simply go, because a region computes none of its own runs meanwhile.
+- Tests: `tests/devices/test_grant_backlog.py`, `test_overloaded_backbone.py` and `tests/verify/test_starved_programs.py`.

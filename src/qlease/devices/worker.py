@@ -447,7 +447,7 @@ class Worker:
         relays_ns = [channel.peer_relay_round_trip_ns for channel in channels]
         relays_ns.append(self._relay.latency.round_trip_ns if self._processor else 0)
         storage_ns = (
-            (self._controller.copier.latency.round_trip_ns or self._relay.latency.round_trip_ns)
+            (self._controller.copier.latency.estimate_present_ns() or self._relay.latency.round_trip_ns)
             if self._controller
             else 0
         )
