@@ -22,10 +22,12 @@ of the history that the catalog's leader is in. In a deployment of seven, the fo
 | Compare only the commit indices | The founders' is usually the lower one |
 | A term from the wall clock at each cold start | It orders the branches, but the abandoned one wins |
 
-**Still open.** What the founders accept before the first contact is lost. If the later members kept a leader while the founders were cut off, it sends appends and no vote requests. A founder then ends with an error if a committed term
-differs, but can take it for an ordinary leader if the terms agree or a snapshot replaces its log.
+If the later members have kept a leader, it sends appends and no vote requests, and a founder followed it where their terms agreed. An append now carries that time too. The leader's last commit would not do, because it is always
+recent. So a member sends the earliest time that it knows since it joined: that of the configuration entry, or of its log's base at its start.
 
-**Cost.** Up to 9 bytes in a vote request, behind the fields that release 0.7.0 reads.
+**Still open.** What the founders accept before the first contact is lost. A later leader that has restarted from a snapshot which is newer than the founders' last commit, and has more entries, does not stop them.
+
+**Cost.** Up to 9 bytes in a vote request and in an append, behind the fields that release 0.7.0 reads.
 
 **Tests.** In `tests/raft/test_membership.py`, the founders stop and the group recovers every earlier command; a member that missed the growth still votes; and the time before the contact is an expected failure.
 `tests/cluster/test_map_copies.py` checks the host's map.

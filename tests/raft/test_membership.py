@@ -208,6 +208,27 @@ def test_founders_that_are_rolled_back_with_their_maps_stop_when_a_later_member_
     group.check_final_state()
 
 
+def test_founders_that_are_rolled_back_with_their_maps_stop_when_a_later_member_leads():
+    group = start_group()
+    old_disks = {name: group.disks[name].clone() for name in "abc"}
+    group.change_members(7)
+    finish_change(group)
+    group.crash(*"abc")
+    group.commit(20)
+    group.isolate(*"abc")
+    group.disks |= old_disks
+    group.versions |= dict.fromkeys("abc", 0)
+    # The founders reuse terms and indices.
+    group.unchecked_disks, group.check_leader = list(old_disks.values()), lambda _: None
+    group.keep_voter_records().start(*"abc")
+    group.wait_until(lambda: any(group[name].replica.is_leader for name in "abc"))
+    group.run_for(100)
+    group.cut_links.clear()
+    group.run_for(1000)
+    for name in "abc":
+        assert "empty directory" in (group[name].replica.recovery.find_wait_reason() or "")
+
+
 def test_member_that_has_missed_the_growth_votes_for_a_later_member():
     group = start_group()
     group.crash("c")

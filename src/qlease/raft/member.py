@@ -12,7 +12,7 @@ from qlease.raft.health.load import LoadMeter
 from qlease.raft.health.stalls import StallHistory
 from qlease.raft.log_clock import LogClock
 from qlease.raft.membership import Membership
-from qlease.raft.messages import AppendReply, BeginHistory, Message, VoteReply, VoteRequest
+from qlease.raft.messages import Append, AppendReply, BeginHistory, Message, VoteReply, VoteRequest
 from qlease.raft.replication.apply_cost import ApplyCost
 from qlease.raft.state_machine import Applier, StateMachine
 from qlease.storage.job_queue import NEVER
@@ -55,6 +55,8 @@ class Member:
         self.stalls = StallHistory(election_timeout_ns)
         self.load = LoadMeter()
         self._has_recovered = False
+        # A history ID, and the first result of `get_member_commit_time` in that history.
+        self._member_commit: tuple[int, int] | None = None
         if storage.is_current:
             self._become_voter()
 
@@ -145,18 +147,24 @@ class Member:
         return None if self._has_data() else NO_ENTRY
 
     def get_member_commit_time(self) -> int | None:
-        """Return the log time of the last committed entry, if a committed configuration entry has this member."""
-        configuration = self.membership.committed_configuration
-        is_member = configuration.index > 0 and self.name in configuration.members
-        return self.log.get_position(self.log.commit_index).time_ns if is_member else None
+        """Return the earliest known log time of a committed configuration entry with this member, or of a later one."""
+        history_id = self.storage.superblock.history_id
+        if self._member_commit is None or self._member_commit[0] != history_id:
+            configuration, log = self.membership.committed_configuration, self.log
+            if not configuration.index or self.name not in configuration.members:
+                return None
+            self._member_commit = history_id, log.get_position(max(configuration.index, log.base.index)).time_ns
+        return self._member_commit[1]
 
-    def has_diverged_from(self, candidate: str, request: VoteRequest) -> bool:
+    def has_diverged_from(self, candidate: str, request: VoteRequest | Append) -> bool:
         """Return whether this replica has committed an entry that the log of `candidate` cannot have.
 
         In one log, every commit of a replica that does not know a member precedes the one that added that member.
         """
+        if request.member_commit_ns is None:
+            return False
         configuration, log = self.membership.committed_configuration, self.log
-        if request.member_commit_ns is None or candidate in (*configuration.members, *configuration.removed):
+        if candidate in configuration.members or candidate in configuration.removed:
             return False
         own_commit = log.get_position(log.commit_index)
         return own_commit.index >= request.commit_index or own_commit.time_ns > request.member_commit_ns
@@ -238,6 +246,8 @@ class Member:
     def send(self, destination: str, message: Message) -> None:
         is_neutral = isinstance(message, VoteReply | AppendReply) and self.is_blank
         history_id = NO_HISTORY if is_neutral else self.storage.superblock.history_id
+        if isinstance(message, Append):
+            message = msgspec.structs.replace(message, member_commit_ns=self.get_member_commit_time())
         message = msgspec.structs.replace(message, history_id=history_id)
         self.environment.send(destination, encode_payload(Kind.CONSENSUS, message))
 

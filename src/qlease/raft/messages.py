@@ -21,7 +21,7 @@ class Message(_Envelope, frozen=True):
 class _CandidateMessage(Message, frozen=True, kw_only=True):
     """A keyword-only field is encoded behind `history_id`, where release 0.7.0 ignores it."""
 
-    # The log time of the sender's last committed entry, if a committed configuration has the sender as a member.
+    # The log time of a committed entry whose configuration has the sender as a member, if that is not the first one.
     member_commit_ns: int | None = None
 
 
@@ -56,7 +56,7 @@ class VoteReply(Message, frozen=True, tag=1):
     origin_term: int = 0
 
 
-class Append(Message, frozen=True, tag=2):
+class Append(_CandidateMessage, frozen=True, tag=2):
     """Entries or a heartbeat.
 
     The follower with `incarnation` becomes a voter when a nonzero `recovery_index` is committed and on its disk.

@@ -99,7 +99,7 @@ class Recovery:
                 # A replacement knows only that the group has had a leader, which may have committed nothing.
                 is_refused = self.is_erased and (self.has_had_data or message.history_id == NO_HISTORY)
                 return not is_refused and (is_own_history or member.is_blank)
-            if isinstance(message, VoteRequest) and message.history_id == member.storage.superblock.history_id:
+            if isinstance(message, VoteRequest | Append) and message.history_id == member.storage.superblock.history_id:
                 self._check_divergence(sender, message)
             if message.history_id in (member.storage.superblock.history_id, NO_HISTORY):
                 self._foreign_peers.pop(sender, None)
@@ -209,7 +209,7 @@ class Recovery:
             return _describe_missing_data(member.name, [peer for peer in member.peers if peer not in reports])
         return None
 
-    def _check_divergence(self, candidate: str, request: VoteRequest) -> None:
+    def _check_divergence(self, candidate: str, request: VoteRequest | Append) -> None:
         """Leave the history if old disks have continued it without `candidate`. No peer has the new history ID."""
         if (member := self._member).has_diverged_from(candidate, request):
             _logger.error(
