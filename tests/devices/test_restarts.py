@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from qlease.devices.region import control
+from qlease.devices import backpressure
 from qlease.model.settings import Settings
 from qlease.model.testbed import TestbedSpec
 from qlease.model.time_units import MILLISECOND, SECOND
@@ -61,7 +61,7 @@ def test_lease_that_arrives_before_the_first_contact_with_the_peer(slot_count, w
 
 @pytest.mark.parametrize("worker", [HUB_WORKER, LEAF_WORKER])
 def test_rollback_between_the_shortest_turns_of_the_controller(monkeypatch, worker):
-    monkeypatch.setattr(control, "MAX_EVENTS_PER_TURN", 3)
+    monkeypatch.setattr(backpressure, "MAX_EVENTS_PER_TURN", 3)
     cluster, auditor = start_busy_hub(2, 0)
     cluster.simulator.pause_node(worker, 600 * MILLISECOND)
     check_slot_accounts(cluster, auditor)

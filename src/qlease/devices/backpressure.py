@@ -6,11 +6,13 @@ that should be outstanding. A region does the same for the backbone. See journal
 
 import math
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
 from qlease.devices.clock import NetworkClock
 from qlease.devices.kernel.tables import NEVER_NS
+from qlease.devices.latency import MinimumRoundTrip
 from qlease.devices.messages import SchedulePart
 from qlease.model.time_units import MILLISECOND
 
@@ -22,6 +24,11 @@ MAX_WINDOW_TURN_COUNT: Final = 32
 MIN_WINDOW_ROW_COUNT: Final = 32
 # The region's own runs and those of the backbone share each window, and each kind keeps this much of it.
 MIN_WINDOW_SHARE: Final = 1 / 4
+# A controller's turn takes as long as an executor's, which processes half a window. On a fast host, it ends earlier.
+MAX_TURN_NS: Final = WINDOW_BUSY_NS // 2
+MAX_EVENTS_PER_TURN: Final = 32_768
+# Fewer take less time than the rest of a turn.
+MIN_EVENTS_PER_TURN: Final = 128
 # A local operation sends no message, so it counts as this share of a row.
 LOCAL_ROW_WEIGHT: Final = 0.2
 
@@ -57,6 +64,62 @@ class RowWindow:
         row_count = self._new_row_count / share if share > 1 else self._new_row_count + (1 - share) * self.row_count
         self.row_count = max(row_count, MIN_WINDOW_ROW_COUNT)
         self._new_row_count = self._earlier_busy_ns = 0
+
+
+class TurnLimit:
+    """On a controller: the number of events that it computes in `MAX_TURN_NS`, after which their messages leave.
+
+    `turn_ns` is the duration of the shorter of its last two turns, which omits a stall.
+    """
+
+    def __init__(self) -> None:
+        self.event_count = MAX_EVENTS_PER_TURN
+        self.turn_ns = self._last_turn_ns = 0
+
+    def record_turn(self, event_count: int, duration_ns: int) -> None:
+        self.turn_ns, self._last_turn_ns = min(duration_ns, self._last_turn_ns), duration_ns
+        if duration_ns > MAX_TURN_NS or event_count >= self.event_count:
+            fitting_count = event_count * MAX_TURN_NS // max(duration_ns, 1)
+            self.event_count = min(max(fitting_count, MIN_EVENTS_PER_TURN), MAX_EVENTS_PER_TURN)
+
+
+class RelayWindow:
+    """On a controller: the number of events whose heralds may await the relays' receipts.
+
+    A receipt waits behind the bits of earlier steps, so its delay measures the relays' whole queue. The window keeps
+    it at `MAX_TURN_NS`. `queue_ns` is the lesser delay of two receipts of which one stall cannot have held both.
+    """
+
+    def __init__(self, clock: NetworkClock) -> None:
+        self._clock = clock
+        self._event_count = math.inf
+        self._outstanding_count = self._delay_ns = self.queue_ns = 0
+        self._min_latency = MinimumRoundTrip()
+
+    @property
+    def free_event_count(self) -> int:
+        return int(min(self._event_count - self._outstanding_count, MAX_EVENTS_PER_TURN))
+
+    def add_events(self, count: int) -> Callable[[bool], None]:
+        """Return the function to call when their heralds are stored or cancelled."""
+        self._outstanding_count += count
+        outstanding_count, sent_ns, earlier_delay_ns = self._outstanding_count, self._clock.real_ns, self._delay_ns
+
+        def remove_events(are_stored: bool) -> None:
+            self._outstanding_count -= count
+            if are_stored:
+                self._update_window(outstanding_count, max(self._clock.real_ns - sent_ns, 1), earlier_delay_ns)
+
+        return remove_events
+
+    def _update_window(self, outstanding_count: int, latency_ns: int, earlier_delay_ns: int) -> None:
+        self._min_latency.add_sample(latency_ns, self._clock.real_ns)
+        min_latency_ns = self._min_latency.round_trip_ns
+        self._delay_ns = latency_ns - min_latency_ns
+        self.queue_ns = min(self._delay_ns, earlier_delay_ns)
+        if self._delay_ns > MAX_TURN_NS or 2 * outstanding_count >= self._event_count:
+            fitting_count = outstanding_count * (min_latency_ns + MAX_TURN_NS) / latency_ns
+            self._event_count = max(min(fitting_count, 2 * self._event_count), MIN_EVENTS_PER_TURN)
 
 
 class _SentPart(NamedTuple):

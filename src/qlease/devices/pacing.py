@@ -47,7 +47,7 @@ class Pacing:
 
     If it cannot keep `pause_lead_ns`, its links pause. That is longer under load, to leave executors time for a stall.
     `stall_ns` is the longest recent wait of a message or a timer, on this worker or one that has told it.
-    `backlog_ns` is how long a step and its bits can wait for the recent turns of an executor.
+    `backlog_ns` is how long a step and its bits can wait for the recent turns of the region's workers.
     Unless `poll_interval_ns` is 0, the worker handles its messages and timers together at that interval.
     """
 
@@ -72,7 +72,7 @@ class Pacing:
         """Take the delay of a timer or a message, which is a stall as far as it exceeds the poll interval."""
         self.record_stall(duration_ns - self.poll_interval_ns)
 
-    def record_executor_turn(self, duration_ns: int) -> None:
+    def record_turn(self, duration_ns: int) -> None:
         self.backlog_ns = max(self.backlog_ns, BACKLOG_TURN_COUNT * duration_ns)
         self.lookahead_ns = max(self.lookahead_ns, min(self.backlog_ns + self.stall_ns, self.max_wait_ns))
 

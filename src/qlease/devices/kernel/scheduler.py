@@ -148,6 +148,11 @@ class Scheduler:
             self._memory.provide_headroom()
         return pause_ns
 
+    def take_event_count(self) -> int:
+        """Return the number of events and tasks since the last call."""
+        count, self._counters["event_count"] = int(self._counters["event_count"]), 0
+        return count
+
     def take_schedule(self) -> Schedule:
         return Schedule(*map(self._memory.take_output, Schedule._fields))
 

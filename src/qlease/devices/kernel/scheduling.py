@@ -21,6 +21,7 @@ def run_events(tables: Tables, max_count: int) -> int:
         if next_ns > counters.horizon_ns or max_count == 0 or counters.fault_count or not has_headroom(tables):
             return next_ns
         max_count -= 1
+        counters.event_count += 1
         if counters.tasks:
             pop_task(tables)
         else:

@@ -72,6 +72,7 @@ JOIN: Final = _define_record("key time_ns signal_ns", "missing_count value argum
 COUNTERS: Final = _define_record(
     "now_ns horizon_ns pause_ns max_age_ns max_slack_ns overdue_ns time_slice_ns commit_ns protocol headroom "
     "is_tracing tasks free_node free_node_count free_attempt free_attempt_count free_step free_step_count "
+    "event_count "
     "join_count random_index fault_count claim_count herald_count step_count local_count slot_count message_count "
     "bucket_shift short_hold_ns max_period_ns first_known_bucket known_bucket_limit is_backbone period_count "
     "distant_events distant_budget wheel_bucket wheel_count"

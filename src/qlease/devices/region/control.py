@@ -7,7 +7,7 @@ from typing import Final, Generic, TypeVar
 
 from msgspec.structs import replace
 
-from qlease.devices.backpressure import CreditAccounts
+from qlease.devices.backpressure import CreditAccounts, RelayWindow, TurnLimit
 from qlease.devices.herald_copier import HeraldCopier
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel.loading import load_plan_in_steps
@@ -22,8 +22,6 @@ from qlease.devices.region.reporting import report_heralds
 from qlease.model.steps import Steps
 from qlease.protocol.reports import ReadyReport, RunPlan
 
-# About 10 ms of work, after which a turn's messages leave.
-MAX_EVENTS_PER_TURN: Final = 32_768
 # A worker with real-time priority would otherwise starve the other processes of a one-core host, such as a tunnel's.
 MAX_BUSY_FRACTION: Final = 0.85
 
@@ -59,6 +57,8 @@ class Controller(Generic[SchedulerT]):
         self._send_message = send_message
         self._pacing = host.pacing
         self._credits = CreditAccounts(host.events, host.pacing.max_wait_ns)
+        self._turn_limit = TurnLimit()
+        self._relay_window = RelayWindow(host.events)
         # The declared time that the last turn covered, and whether a child has fallen behind since.
         self._span_ns = 1
         self._is_child_behind = False
@@ -106,7 +106,7 @@ class Controller(Generic[SchedulerT]):
         round_trip_ns += self.copier.latency.round_trip_ns
         self._credits.set_window(worker, window.row_count, round_trip_ns)
         if parts:
-            self._pacing.record_executor_turn(window.turn_ns)
+            self._pacing.record_turn(window.turn_ns)
             self._is_child_behind |= window.turn_ns > self._pacing.tick_ns
         for part in parts:
             self._credits.remove_part(worker, part)
@@ -169,9 +169,10 @@ class Controller(Generic[SchedulerT]):
             if not self._is_leased(session.expires_ns):
                 for number in sorted(self._started.intersection(session.leases)):
                     host.fault_run(host.runs[number], "lease_expired")
-        earliest_ns, horizon_ns = self._choose_interval()
-        self._pause_ns += self.scheduler.advance(earliest_ns, horizon_ns, MAX_EVENTS_PER_TURN)
-        schedule = self.scheduler.take_schedule()
+        max_event_count = min(self._turn_limit.event_count, self._relay_window.free_event_count)
+        start_ns, (earliest_ns, horizon_ns) = events.real_ns, self._choose_interval()
+        self._pause_ns += self.scheduler.advance(earliest_ns, horizon_ns, max_event_count)
+        schedule, event_count = self.scheduler.take_schedule(), self.scheduler.take_event_count()
         self._herald_count += len(schedule.heralds)
         self._report_heralds(schedule.heralds)
         if host.is_tracing:
@@ -181,6 +182,10 @@ class Controller(Generic[SchedulerT]):
         self._send_schedule(schedule)
         for number in self.scheduler.take_faulted_runs():
             host.fault_run(host.runs[number], "attempt_limit")
+        events.read_clock()
+        if len(schedule.heralds):
+            self.copier.call_when_stored(self._relay_window.add_events(event_count))
+        self._turn_limit.record_turn(event_count, events.real_ns - start_ns)
 
     def _choose_interval(self) -> tuple[int, int]:
         """Return the earliest declared time of this turn's events, and the latest that the credits allow.
@@ -188,10 +193,14 @@ class Controller(Generic[SchedulerT]):
         A child that is behind cannot take the further rows of a longer lookahead, so it gets its lead from a pause.
         """
         pacing, credit = self._pacing, self._credits.compute_credit(self._pacing.tick_ns)
-        earliest_ns = self._events.real_ns + pacing.pause_lead_ns
+        pacing.record_turn(max(self._turn_limit.turn_ns, self._relay_window.queue_ns))
+        self._is_child_behind |= self._relay_window.queue_ns > pacing.tick_ns
+        # The steps leave after this turn, and their heralds' receipts can wait for the next.
+        lead_ns = pacing.lead_ns + 2 * self._turn_limit.turn_ns
         if self._is_child_behind or credit.span_ns < pacing.tick_ns:
-            max_wait_ns = max(pacing.lookahead_ns - pacing.pause_lead_ns - min(pacing.tick_ns, credit.span_ns), 0)
-            earliest_ns += min(pacing.backlog_ns, max_wait_ns) if credit.span_ns else max_wait_ns
+            lead_ns = max(lead_ns, pacing.pause_lead_ns + pacing.backlog_ns) if credit.span_ns else NEVER_NS
+        lead_ns = max(min(lead_ns, pacing.lookahead_ns - pacing.tick_ns), pacing.pause_lead_ns)
+        earliest_ns = self._events.real_ns + lead_ns
         start_ns = max(earliest_ns, self.scheduler.next_event_ns)
         horizon_ns = min(self._get_horizon_ns(), start_ns + credit.span_ns - 1)
         self._span_ns, self._is_child_behind = max(horizon_ns - start_ns, pacing.min_tick_ns, 1), False
@@ -206,6 +215,9 @@ class Controller(Generic[SchedulerT]):
             return NEVER_NS
         if (due_ns := end_ns - pacing.lookahead_ns) > self._events.real_ns:
             return due_ns
+        if self._relay_window.free_event_count <= 0:
+            self._is_child_behind = True
+            return NEVER_NS
         if (credit := self._credits.compute_credit(pacing.tick_ns)).span_ns:
             return due_ns
         self._is_child_behind = True

@@ -89,9 +89,9 @@ class StepProcessor:
         if self._due_ns > self._events.real_ns:
             return
         self._due_ns = tables.NEVER_NS
-        # A backlog is processed in pieces, so that bits and credits do not wait for all of it.
+        # A turn takes about half a window of a backlog, so that bits and credits do not wait for all of it.
         is_limited = self._worker != self._host.layout.controller
-        share = self._window.row_count / 2 / max(self._count_queued_rows(), 1) if is_limited else 1
+        share = 1 / max(round(2 * self._count_queued_rows() / self._window.row_count), 1) if is_limited else 1
         if self._locals:
             local_rows = _take_rows(self._locals, tables.LOCAL_ROW, share)
             local_rows = select_rows(local_rows, self._executor.mark_started(local_rows))
@@ -210,8 +210,8 @@ class StepProcessor:
 
 
 def _take_rows(queue: bytearray, row_type: np.dtype[np.void], share: float) -> Records:
-    """Remove and return the first `share` of the rows in `queue`, or all of them if `share` is above 1."""
-    size = math.ceil(min(share, 1) * (len(queue) // row_type.itemsize)) * row_type.itemsize
+    """Remove and return the first `share` of the rows in `queue`."""
+    size = math.ceil(share * (len(queue) // row_type.itemsize)) * row_type.itemsize
     rows = np.frombuffer(queue[:size], row_type)
     del queue[:size]
     return rows

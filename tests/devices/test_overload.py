@@ -1,0 +1,31 @@
+"""A role that is offered more than its capacity keeps its goodput, rolls nothing back after the onset, and recovers.
+
+The model suspends a busy host for about a fifth of the time, so a node's peak is 0.8 of its core.
+"""
+
+import pytest
+
+from qlease.model.time_units import SECOND
+from tests.devices.overload import OverloadedCluster
+
+PEAK_CORE_SHARE = 0.8
+
+
+@pytest.mark.parametrize("load", [0.5, 2, 4])
+@pytest.mark.parametrize("topology", ["single", "regional"])
+@pytest.mark.parametrize("role", ["executor", "relay", "controller"])
+def test_role_keeps_its_goodput_without_rollbacks_and_recovers(monkeypatch, role, topology, load):
+    overloaded = OverloadedCluster(monkeypatch, role, topology, attempt_period_us=400, is_clifford=False)
+    overloaded.submit_programs()
+    overloaded.measure(0.4)
+    unloaded = overloaded.measure(0.4)
+    overloaded.unit_cost_ns = load * SECOND / unloaded.unit_rate
+    # A host that slows at once has late steps before anything can react.
+    assert overloaded.measure(0.8).rollback_count <= 2 * len(overloaded.cluster.jobs) * (load > 1)
+    sample = overloaded.measure(1.2)
+    assert sample.rollback_count == 0
+    # One relay serves all programs, in fewer bytes per operation under load. Another role serves only some.
+    share = sample.goodput / unloaded.goodput if role == "relay" else sample.unit_rate / unloaded.unit_rate
+    assert share > 0.8 * min(PEAK_CORE_SHARE / load, 1)
+    overloaded.unit_cost_ns = 0
+    assert any(overloaded.measure(0.5).goodput > 0.9 * unloaded.goodput for _ in range(10))
