@@ -7,12 +7,19 @@ import numpy as np
 import pytest
 
 from qlease.ledger.tables import REPORT_ROW
+from qlease.model.program import Submission
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol import pacing
 from qlease.protocol.node import Kind
 from qlease.protocol.report_codec import RowKind, decode_report
 from qlease.verify.simulation.audit import SimulatedAuditor
-from tests.verify.harness import create_cluster, submit_mirror_program, use_longest_report_interval, wait_for_results
+from tests.verify.harness import (
+    build_line_testbed,
+    create_cluster,
+    submit_mirror_program,
+    use_longest_report_interval,
+    wait_for_results,
+)
 
 
 def start_program(monkeypatch, report_interval_ms):
@@ -84,3 +91,39 @@ def test_lookahead_adds_nothing_to_the_lag_of_reports(monkeypatch):
         lags_ns.append(leader.replica.read_log_time() - 1000 * max(workers[0].complete_us, started_us))
         cluster.simulator.run_for(5 * MILLISECOND)
     assert len(lags_ns) > 100 and max(lags_ns) < pacing.MAX_REPORT_INTERVAL_NS + pacing.MAX_HOLD_NS + 30 * MILLISECOND
+
+
+def start_idle_executor(monkeypatch):
+    """Return a busy shard's cluster, in which worker 2 holds a lease and has no rows for some seconds."""
+    use_longest_report_interval(monkeypatch)
+    cluster = create_cluster(build_line_testbed(3), worker_count=3)
+    source = 'OPENQASM 3; include "stdgates.inc"; qubit[2] q; cx q[0], q[1]; delay[4s] q[0]; cx q[0], q[1];'
+    job = cluster.submit(Submission(source, (1, 2), pinned=True, shots=0, optimize=False))
+    cluster.simulator.run_for(SECOND)
+    return cluster, job
+
+
+def test_worker_without_rows_or_heralds_reports_once_per_renewal(monkeypatch):
+    (cluster, job), times_ns = start_idle_executor(monkeypatch), defaultdict(set)
+
+    def record_frame(source, destination, payload):
+        if destination == "ledger-0-c0":
+            times_ns[source].add(cluster.time_ns)
+        return payload
+
+    cluster.simulator.interceptor = record_frame
+    cluster.simulator.run_for(1800 * MILLISECOND)
+    assert (len(times_ns["worker-0"]), len(times_ns["worker-2"])) == (18, 6)
+    assert cluster.run_until_done() and (job.status.state, job.status.rollback_count) == ("completed", 0)
+
+
+@pytest.mark.parametrize("delay_ms", [0, 100, 200])
+def test_worker_that_pauses_its_reports_may_stall_as_long_as_another(monkeypatch, delay_ms):
+    cluster, job = start_idle_executor(monkeypatch)
+    cluster.simulator.run_for(delay_ms * MILLISECOND)
+    cluster.simulator.pause_node("worker-2", 310 * MILLISECOND)
+    cluster.simulator.run_for(SECOND)
+    assert cluster.get_status(job).rollback_count == 0
+    cluster.crash_node("worker-2")
+    cluster.simulator.run_for(750 * MILLISECOND)
+    assert cluster.get_status(job).rollback_count == 1

@@ -2,6 +2,7 @@
 
 import pytest
 
+from qlease.ledger.state.joining import ReportJoiner
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.audit.evidence import AuditReport
 from qlease.verify.simulation.audit import SimulatedAuditor
@@ -43,6 +44,43 @@ def test_separate_stalls_of_a_leader_cause_no_election():
         stall_node(cluster, LEADER, 200)
         cluster.simulator.run_for(100 * MILLISECOND)
     assert cluster.simulator.get_node(LEADER).replica.term == 1
+
+
+def start_loaded_program(monkeypatch):
+    """Each join takes 3 ms, which is about a fifth of the leader's time."""
+    (cluster, auditor), join_reports = start_long_program(), ReportJoiner.join_reports
+
+    def join_slowly(joiner, *arguments, **options):
+        for name in cluster.groups[1]:
+            if joiner is cluster.simulator.get_node(name).state._joiner:
+                cluster.simulator.hosts[name].process.local_time_ns += 3 * MILLISECOND
+        return join_reports(joiner, *arguments, **options)
+
+    monkeypatch.setattr(ReportJoiner, "join_reports", join_slowly)
+    submit_mirror_program(cluster, (0, 1, 2, 3) * 2, gate_count=100, executions=200)
+    cluster.simulator.run_for(2 * SECOND)
+    return cluster, auditor
+
+
+def test_recurring_long_step_of_a_loaded_leader_causes_no_election(monkeypatch):
+    cluster, _ = start_loaded_program(monkeypatch)
+    stall_node(cluster, LEADER, 110)
+    # Without load, the grace for that step would have ended by now.
+    cluster.simulator.run_for(4 * SECOND)
+    stall_node(cluster, LEADER, 250)
+    cluster.simulator.run_for(SECOND // 2)
+    assert cluster.simulator.get_node(LEADER).replica.term == 1
+
+
+def test_loaded_leader_whose_steps_stay_long_is_replaced_before_pairs_are_late(monkeypatch):
+    cluster, auditor = start_loaded_program(monkeypatch)
+    stall_node(cluster, LEADER, 110)
+    for _ in range(8):
+        stall_node(cluster, LEADER, 235)
+    assert cluster.simulator.get_node(FOLLOWERS[0]).replica.election_counts == {"slow_commits": 1}
+    for job in cluster.jobs:
+        cluster.cancel(job)
+    assert auditor.audit_after_recovery().violations == []
 
 
 def test_load_that_slows_every_leader_causes_two_elections():

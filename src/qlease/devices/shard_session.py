@@ -73,7 +73,9 @@ class ShardSession:
         self._election_timeout_ns = election_timeout_ns
         self._controller_count = controller_count
         self._set_report_interval(MAX_REPORT_INTERVAL_NS)
-        self._is_timer_scheduled = self._is_granted = False
+        self._is_timer_scheduled = self._is_granted = self._may_pause = False
+        # By how much the next report may be later than usual, because the last one was empty.
+        self._pause_ns = 0
         self._successor_due_ns = timeline.now_ns
         self._get_status = get_status
         self.identity = (worker, incarnation)
@@ -148,7 +150,8 @@ class ShardSession:
         self._granted_ns = now_ns
         self._set_report_interval(grant.report_interval_ns)
         # The leases apply only after the declared delay, and the shard expects heartbeats meanwhile.
-        self._is_granted = bool(grant.leases)
+        self._is_granted, self._may_pause = bool(grant.leases), grant.may_pause
+        self._pause_ns *= grant.may_pause
         if grant.leases:
             self._schedule_timer()
         is_lapsing = bool(grant.leases) and grant.expires_ns - now_ns < HEARTBEAT_INTERVAL_NS
@@ -255,7 +258,7 @@ class ShardSession:
         missing_runs = sorted(self.missing_runs.difference(self._fetcher.incomplete_plans, self.queued_plans))
         network_lag_ns = self._min_offset_ns - self._timeline.network_offset_ns
         fields = (missing_runs, self._get_status(), self._fetcher.get_request(), network_lag_ns, self._seen)
-        return encode_payload(Kind.HEARTBEAT, Heartbeat(self._timeline.now_ns, *fields))
+        return encode_payload(Kind.HEARTBEAT, Heartbeat(self._timeline.now_ns, *fields, self._pause_ns))
 
     def _set_report_interval(self, interval_ns: int) -> None:
         self.report_interval_ns = interval_ns
@@ -277,12 +280,15 @@ class ShardSession:
         self._schedule_timer()
         # A leased worker must declare that its reports are complete, even with no news.
         is_leased = bool(self.leases) and due_ns < self.expires_ns
-        is_due = is_leased and due_ns + self.report_interval_ns - self._complete_ns > MAX_REPORT_INTERVAL_NS
+        is_due = (
+            is_leased and due_ns + self.report_interval_ns > self._complete_ns + MAX_REPORT_INTERVAL_NS + self._pause_ns
+        )
         # The sessions of one round share one `move_due_rows`.
         self._send_due_rows(due_ns if now_ns - due_ns < self.report_interval_ns // 4 else now_ns, is_due)
         if self._unacknowledged and now_ns >= self._resend_ns and now_ns - self._granted_ns < self._resend_timeout_ns:
             self._resend_reports()
-        if now_ns - max(self._heartbeat_ns, self._reported_ns) >= HEARTBEAT_INTERVAL_NS + self.report_interval_ns // 4:
+        silence_ns = now_ns - max(self._heartbeat_ns, self._reported_ns)
+        if silence_ns >= HEARTBEAT_INTERVAL_NS + self.report_interval_ns // 4 + self._pause_ns:
             self.send_heartbeat()
 
     def _send_requested_report(self, run: int) -> None:
@@ -304,7 +310,9 @@ class ShardSession:
         report = self.report
         self._executor_rows.move_due_rows(time_ns)
         self._controller_rows.move_due_rows(time_ns, report)
-        if is_forced or report != self._empty_report:
+        if (has_news := report != self._empty_report) or is_forced:
+            is_pausing = self._may_pause and not has_news
+            self._pause_ns = (self._renewal_interval_ns - MAX_REPORT_INTERVAL_NS) * is_pausing
             self._complete_ns = max(self._complete_ns, time_ns)
             complete_us = (self._complete_ns - self._delay_ns) // 1000
             report.complete_us = min(complete_us, self._controller_rows.find_first_time_us())
@@ -326,7 +334,7 @@ class ShardSession:
             self._resend_ns = now_ns + self._resend_timeout_ns
         self._unacknowledged.append(sealed)
         self._send(self._leader, sealed[1])
-        if now_ns - self._heartbeat_ns >= self._renewal_interval_ns:
+        if self._pause_ns or now_ns - self._heartbeat_ns >= self._renewal_interval_ns:
             self.send_heartbeat()
 
     def _resend_reports(self) -> None:

@@ -212,7 +212,8 @@ class SeenHistory(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Heartbeat(msgspec.Struct, array_like=True):
     """`missing_runs` were leased to the worker, but their `RunPlan` has not arrived.
 
-    `network_lag_ns` is the worker's lower bound on log time less network time.
+    `network_lag_ns` is the worker's lower bound on log time less network time. Its next report may be `pause_ns` later
+    than usual; see `Grant.may_pause`.
     """
 
     sent_ns: int
@@ -221,6 +222,7 @@ class Heartbeat(msgspec.Struct, array_like=True):
     piece_request: PieceRequest | None = None
     network_lag_ns: int | None = None
     seen: SeenHistory = SeenHistory()
+    pause_ns: int = 0
 
 
 class PartPlan(msgspec.Struct, array_like=True):
@@ -288,6 +290,7 @@ class Grant(msgspec.Struct, array_like=True):
     `listed_herald_count` is the number up to which the heralds of `incarnation` are listed.
     `network_lag_ns` is the one value of log time less network time with which all workers date their reports.
     The worker with `obsolete_incarnation` has seen entries that the shard has lost, and must start again.
+    A worker that `may_pause` reports no heralds to this shard, so without rows it sends only one report per renewal.
     """
 
     index: int
@@ -305,3 +308,4 @@ class Grant(msgspec.Struct, array_like=True):
     network_lag_ns: int | None = None
     term: LeaderTerm = LeaderTerm()
     obsolete_incarnation: int = 0
+    may_pause: bool = False

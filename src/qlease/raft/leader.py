@@ -32,6 +32,8 @@ _DISK_WAIT_DIVISOR: Final = 3
 # given number of election timeouts. Replacing it would stop the group for longer than its slow steps do.
 _LATENESS_FACTOR: Final = 4
 _LATENESS_HALF_LIFE_FACTOR: Final = 15
+# While the load lasts, such steps recur, so the announced grace remembers them this many times longer.
+_LOADED_MEMORY_FACTOR: Final = 30
 # A commit that has waited for the election timeout divided by this is blocked. The voters that lack it then get more
 # heartbeats, and detached entries if they are far behind.
 _COMMIT_WAIT_DIVISOR: Final = 2
@@ -67,7 +69,7 @@ class Leader:
         # Since when the followers have committed more than this disk holds.
         self._disk_lag_start_ns = NEVER
         # The first steps of a term are its longest.
-        self._lateness_ns = member.election_timeout_ns / 2
+        self._lateness_ns, self._loaded_lateness_ns = member.election_timeout_ns / 2, 0.0
         self._replicated_ns = self._due_ns = now_ns
         if not member.list_missing_electors(grants):
             # Every replica compared logs and left all earlier terms, so what these incarnations forgot is irrelevant.
@@ -93,8 +95,11 @@ class Leader:
 
     @property
     def load_grace_ns(self) -> int:
-        grace_ns = round(_LATENESS_FACTOR * self._lateness_ns) - self._member.election_timeout_ns
-        return min(max(grace_ns, 0), self._member.max_load_grace_ns)
+        return self._convert_to_grace_ns(self._lateness_ns)
+
+    @property
+    def announced_grace_ns(self) -> int:
+        return self._convert_to_grace_ns(max(self._lateness_ns, self._loaded_lateness_ns))
 
     @property
     def applicable_index(self) -> int:
@@ -151,12 +156,14 @@ class Leader:
         half_life_count = (now_ns - self._replicated_ns) / _LATENESS_HALF_LIFE_FACTOR / self._member.election_timeout_ns
         lateness_ns = min(now_ns - self._due_ns, self._member.election_timeout_ns)
         self._lateness_ns, self._replicated_ns = max(self._lateness_ns * 0.5**half_life_count, lateness_ns), now_ns
+        remembered_ns = self._loaded_lateness_ns * 0.5 ** (half_life_count / _LOADED_MEMORY_FACTOR)
+        self._loaded_lateness_ns = max(remembered_ns, lateness_ns) * self._member.load.is_loaded(now_ns)
         self._change_members(now_ns)
         if self._has_batch() and now_ns >= self._batch_ns:
             self._append_batch(now_ns)
         due_ns = self._batch_ns if self._has_batch() else NEVER
         grace_ns, load_grace_ns, is_transfer_active = self._compute_grace(), self.load_grace_ns, False
-        member = self._member
+        member, announced_grace_ns = self._member, self.announced_grace_ns
         is_blocked = self.commit_wait_ns > member.election_timeout_ns // _COMMIT_WAIT_DIVISOR
         heartbeat_interval_ns = self._compute_heartbeat_interval_ns(load_grace_ns)
         for progress in self._progress.values():
@@ -165,7 +172,7 @@ class Leader:
                 progress.advance_heartbeat_deadline()
                 due_ns = min(due_ns, now_ns + member.resend_interval_ns)
             pause_ns = self._compute_transfer_pause(progress, now_ns) if progress.transfer else 0
-            due_ns = min(due_ns, progress.advance(now_ns, grace_ns, load_grace_ns, pause_ns))
+            due_ns = min(due_ns, progress.advance(now_ns, grace_ns, announced_grace_ns, pause_ns))
             if progress.detached_sender is not None or progress.is_far_behind():
                 due_ns = min(due_ns, self._send_detached_entries(progress, now_ns))
             is_transfer_active |= progress.transfer is not None and progress.transfer.source.snapshot is not None
@@ -187,6 +194,10 @@ class Leader:
         if self._snapshot_ns is None:
             # The driver transmits between calls to `advance`.
             self._snapshot_ns = now_ns + self._member.election_timeout_ns // 100
+            # Without a grace for snapshots, the followers' timeouts at least start with the snapshot.
+            self._lateness_ns = max(self._lateness_ns, self._snapshotter.last_duration_ns)
+            for progress in self._progress.values():
+                progress.request_heartbeat(now_ns)
         if now_ns < self._snapshot_ns:
             return False
         self._snapshot_ns = None
@@ -236,6 +247,10 @@ class Leader:
         if now_ns >= self._succession_deadline_ns:
             self._successor, self._succession_deadline_ns = None, NEVER
         return False
+
+    def _convert_to_grace_ns(self, lateness_ns: float) -> int:
+        grace_ns = round(_LATENESS_FACTOR * lateness_ns) - self._member.election_timeout_ns
+        return min(max(grace_ns, 0), self._member.max_load_grace_ns)
 
     def _get_next_due_ns(self) -> int:
         return min(self._due_ns, self._snapshot_ns or NEVER, self._succession_deadline_ns)

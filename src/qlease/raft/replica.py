@@ -73,6 +73,7 @@ class Replica(Member):
         # Deltas are between committed states, so they outlast a change of leader.
         self._deltas: DeltaReceiver | None = None
         self._due_ns = NEVER
+        self._has_postponed_entries = False
 
     @property
     def is_leader(self) -> bool:
@@ -98,8 +99,13 @@ class Replica(Member):
 
     @property
     def load_grace_ns(self) -> int:
-        """By how much this leader extends the election timeout because its steps are slow."""
+        """The extension of the election timeout that this leader's recent slow steps need."""
         return self._leader.load_grace_ns if self._leader else 0
+
+    @property
+    def announced_grace_ns(self) -> int:
+        """By how much this leader extends the election timeout. Under load, that also covers earlier slow steps."""
+        return self._leader.announced_grace_ns if self._leader else 0
 
     @property
     def is_replaying(self) -> bool:
@@ -224,7 +230,7 @@ class Replica(Member):
 
     def advance(self) -> int:
         now_ns = self.environment.read_clock()
-        if now_ns - self._due_ns > self.election_timeout_ns // 2:
+        if was_stalled := now_ns - self._due_ns > self.election_timeout_ns // 2:
             _logger.info("%s was stalled for at least %d ms", self.name, (now_ns - self._due_ns) // MILLISECOND)
             self.stalls.record_stall(now_ns, now_ns - self._due_ns)
         due_ns = min(self.storage.advance(now_ns), self.recovery.advance(now_ns))
@@ -244,6 +250,11 @@ class Replica(Member):
             self._leader.deltas = (
                 None if self._snapshotter.is_installing else DeltaSender(self, self.delta_state_machine)
             )
+        # The driver sends at the end of a step, so a late leader's heartbeats get a step of their own.
+        self._has_postponed_entries = was_stalled and self.is_leader and not self._has_postponed_entries
+        if self._has_postponed_entries:
+            self._due_ns = min(now_ns, self._send_and_write(Leader.replicate))
+            return self._due_ns
         self.log.write()
         if self._apply_entries(now_ns):
             due_ns = now_ns

@@ -218,7 +218,7 @@ class HeraldRecovery:
             if index not in self._incarnations or self._incarnations[index][0] != worker.incarnation:
                 self._incarnations[index] = worker.incarnation, now_us
         for program in self._state.record.programs.values():
-            for run in reversed(program.runs.values()):
+            for age, run in enumerate(reversed(program.runs.values())):
                 if (revoked_us := run.revoked_us or now_us) < now_us - _QUERY_DURATION_FACTOR * self._sweep_us:
                     break
                 if not run.open_workers:
@@ -230,7 +230,11 @@ class HeraldRecovery:
                         if self._incarnations.get(index, (0, now_us))[1] >= run.started_us
                     )
                 if lagging_workers and run.started_us < before_us:
-                    late_workers.update(lagging_workers.intersection(run.open_workers))
+                    workers_of_run = lagging_workers.intersection(run.open_workers)
+                    if run.revoked_us is None or (program.operations_finished_us and not age):
+                        # The run has the program's present controller, and the other workers may pause their reports.
+                        workers_of_run &= {self._state.programs[program.program_id].controller}
+                    late_workers.update(workers_of_run)
         return late_workers & {
             item for layout in self.layouts for item in (layout.controller, *layout.regional_controllers)
         }

@@ -36,6 +36,7 @@ from qlease.protocol.pacing import (
 )
 from qlease.protocol.report_codec import ReportHeader, read_report_header
 from qlease.protocol.reports import Grant, Heartbeat, LeaderTerm, PieceRequest
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.raft.replica import Replica
 from qlease.storage.job_queue import NEVER
 
@@ -62,6 +63,8 @@ class _Contact:
         self.status: WorkerStatus | None = None
         self.clock_sample = (0, 0)
         self.silence_ns = 0
+        # `Heartbeat.pause_ns`, until the next report.
+        self.pause_ns = 0
         # Its last `WorkerRecord.complete_us`, and for how long that has not advanced although it holds a lease.
         self.complete_us = self.report_lag_ns = 0
         # The same for the log index of the last grant that it has received.
@@ -162,14 +165,14 @@ class LeaseService:
             worker
             for worker in self._programs_by_worker
             if self._is_silent(contact := self._get_contact(worker))
-            or contact.report_lag_ns > limit_ns
+            or contact.report_lag_ns > limit_ns + contact.pause_ns
             or contact.grant_lag_ns > max(limit_ns, self._lease_duration_ns)
         ]
 
     def handle_report(self, payload: bytes) -> None:
         header = read_report_header(payload)
         contact, record = self._get_contact(header.worker), self._state.record.workers.get(header.worker)
-        contact.silence_ns = 0
+        contact.silence_ns = contact.pause_ns = 0
         if record is None or header.incarnation not in record.sequences.keys() - {contact.ignored_incarnation}:
             return
         if contact.status is None:
@@ -216,6 +219,7 @@ class LeaseService:
         log_time_ns = self._replica.read_log_time()
         had_no_sample = log_time_ns - contact.clock_sample[1] > self._lease_duration_ns
         contact.status, contact.clock_sample, contact.silence_ns = heartbeat.status, (heartbeat.sent_ns, log_time_ns), 0
+        contact.pause_ns = heartbeat.pause_ns
         if heartbeat.seen.index > contact.seen_index:
             contact.seen_index, contact.grant_lag_ns = heartbeat.seen.index, 0
         while contact.unchecked_reports:
@@ -268,7 +272,7 @@ class LeaseService:
         timeouts = self._timeouts
         if now_ns - self._started_ns < timeouts.sweep_ns:
             return timeouts.report_ns
-        catch_up_ns = max(timeouts.catch_up_ns - self._replica.load_grace_ns, timeouts.min_catch_up_ns)
+        catch_up_ns = max(timeouts.catch_up_ns - self._replica.announced_grace_ns, timeouts.min_catch_up_ns)
         is_behind = now_ns < self._caught_up_ns or self.batcher.has_backlog
         return catch_up_ns if is_behind else min(timeouts.sweep_ns, catch_up_ns)
 
@@ -310,7 +314,7 @@ class LeaseService:
         return self._contacts[worker]
 
     def _is_silent(self, contact: _Contact) -> bool:
-        return contact.silence_ns > self._worker_timeout_ns
+        return contact.silence_ns > self._worker_timeout_ns + contact.pause_ns
 
     def _index_programs(self) -> None:
         live_runs = self._state.live_runs
@@ -433,6 +437,8 @@ class LeaseService:
             expires_ns = worker_ns + validity_ns - abs(validity_ns) // CLOCK_DRIFT_DIVISOR
             max_offset_ns = sampled_ns - worker_ns + (log_time_ns - sampled_ns) // CLOCK_DRIFT_DIVISOR
         sequence = state.record.workers[worker].sequences[incarnation] if incarnation else 0
+        may_pause = state.layout.protocol_version >= RELEASE_0_8_VERSION
+        may_pause &= all(program.controller != worker for program in self._programs_by_worker.get(worker, ()))
         grant = Grant(
             self._replica.applied_index,
             incarnation,
@@ -451,6 +457,7 @@ class LeaseService:
             self._network_lag.value_ns,
             self._term,
             contact.obsolete_incarnation,
+            may_pause,
         )
         payload = encode_generation(state.layout.generation) + encode_payload(Kind.GRANT, grant)
         self._environment.send(get_worker_name(worker), payload)

@@ -17,6 +17,9 @@ from qlease.storage.job_queue import NEVER
 # In election timeouts: the length of a survey, and the time between two for a symptom that stops no commit.
 SURVEY_FACTOR: Final = 4
 RETRY_FACTOR: Final = 20
+# A loaded leader sees its disk's completions late, as its successor would. So it is replaced for a slow disk only after
+# this many election timeouts. Slow commits cannot wait, because pairs would be late; see journal/load-and-elections.md.
+_LOADED_DISK_FACTOR: Final = 10
 # A slow leader is remembered for this many election timeouts. A preferred one that leads for less has failed again.
 _MEMORY_FACTOR: Final = 400
 _MAX_BACKOFF_EXPONENT: Final = 10
@@ -124,7 +127,10 @@ class HealthMonitor:
             symptom_ns = 0 if leader is None else max(now_ns - self._append_ns, self._append_delay_ns)
         if symptom_ns > timeout_ns:
             self.request_survey()
-        if not is_current or member.name != member.preferred_leader or self._is_return_postponed(now_ns):
+        # Under load a change of leader stops every run, and a host that has lost the leadership may lose it again. A
+        # restarted replica still returns, because the leaders of several groups would otherwise collect on one host.
+        is_return_postponed = self._has_led and member.load.is_loaded(now_ns)
+        if not is_current or member.name != member.preferred_leader or is_return_postponed:
             self._delay_preference(now_ns)
         elif now_ns >= self._preference_due_ns:
             self._delay_preference(now_ns)
@@ -150,15 +156,6 @@ class HealthMonitor:
             if member.stalls.compute_grace_ns(now_ns):
                 self._preference_count = max(self._preference_count, _STALLING_BACKOFF_EXPONENT)
         self._leader, self._chosen_since_ns, self._links = leader, NEVER, {}
-
-    def _is_return_postponed(self, now_ns: int) -> bool:
-        """Under load a change of leader stops every run, and a host that has lost the leadership may lose it again.
-
-        A restarted replica still returns, and so does any whose substitute is saturated. Otherwise the leaders of
-        several groups would collect on one host.
-        """
-        member = self._member
-        return self._has_led and member.load.is_loaded(now_ns) and not self._grace_ns >= member.max_load_grace_ns > 0
 
     def _delay_preference(self, now_ns: int) -> None:
         self._preference_due_ns = now_ns + (RETRY_FACTOR * self._member.election_timeout_ns << self._preference_count)
@@ -186,8 +183,7 @@ class HealthMonitor:
             self._is_candidate and member.name in member.membership.list_target(),
             member.log.jobs.measure_latency_ns(now_ns) if member.is_voter else NEVER,
             self._measure_storage_lag_ns(now_ns),
-            # The steps of a loaded leader would be as long here.
-            max(member.compute_stall_grace_ns(), self._grace_ns * member.load.is_loaded(now_ns)),
+            member.compute_stall_grace_ns(),
             delays_ns,
             self.probed_nodes,
             [name for name, (_, end_ns) in self._slow_leaders.items() if end_ns > now_ns],
@@ -199,7 +195,7 @@ class HealthMonitor:
         return self._late_byte_count * SECOND // duration_ns if duration_ns > 0 else 0
 
     def _evaluate_choice(self, now_ns: int) -> int:
-        """Take over after having been the choice for an election timeout. Return the padding for the next queries."""
+        """Take over after having been the choice for long enough. Return the padding for the next queries."""
         member, leader, timeout_ns = self._member, self._leader, self._member.election_timeout_ns
         choice = self._choose_leader(leader, now_ns) if leader is not None and self._is_candidate else None
         if leader is None or choice is None or choice.reason is None or choice.name != member.name:
@@ -211,10 +207,17 @@ class HealthMonitor:
             padding_bytes = self._compute_padding()
             self._chosen_since_ns, self._is_padding_open = now_ns, padding_bytes > 0
             return padding_bytes
-        elif now_ns - self._chosen_since_ns > timeout_ns:
+        elif now_ns - self._chosen_since_ns > self._compute_choice_duration_ns(leader, choice.reason, now_ns):
             self._chosen_since_ns, self._is_padding_open = NEVER, False
             self._take_over(leader, choice.reason, now_ns)
         return 0
+
+    def _compute_choice_duration_ns(self, leader: str, reason: Reason, now_ns: int) -> int:
+        """Return for how long this replica must have been the choice before it takes over."""
+        member, health = self._member, self._links[leader].health if leader in self._links else None
+        is_slow_disk = reason is Reason.DISK and health is not None and health.storage_lag_ns < NEVER
+        is_busy = self._grace_ns > 0 and member.load.is_loaded(now_ns)
+        return member.election_timeout_ns * (_LOADED_DISK_FACTOR if is_slow_disk and is_busy else 1)
 
     def _choose_leader(self, leader: str, now_ns: int) -> Choice:
         member, oldest_ns = self._member, now_ns - self._member.election_timeout_ns

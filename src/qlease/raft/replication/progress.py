@@ -81,6 +81,9 @@ class PeerProgress:
         """Find a lost append or reply sooner, because a commit waits for this peer."""
         self._heartbeat_ns = min(self._heartbeat_ns, self._append_ns + self._member.resend_interval_ns)
 
+    def request_heartbeat(self, now_ns: int) -> None:
+        self._heartbeat_ns = now_ns
+
     def is_far_behind(self) -> bool:
         """Return whether the peer needs a snapshot, or more than a window of entries, to reach the commit index."""
         log, index = self._member.log, self._window_start_index
