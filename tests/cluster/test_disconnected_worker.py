@@ -4,9 +4,12 @@ from random import Random
 
 import pytest
 
-from qlease.model.time_units import SECOND
+from qlease.gateway.monitoring.metrics import GatewayMetrics
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.node import Kind
 from qlease.protocol.ownership import Owner
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.simulator import Core, NodeCosts
 from tests.cluster.test_worker_failover import MOVE_LIMIT_NS, check_outcome, list_owners, start_program
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 
@@ -147,13 +150,13 @@ def drop_messages(cluster, names, loss_probability):
 @pytest.mark.parametrize(("loss_probability", "spare_count"), [(0.1, 0), (0.25, 1), (0.5, 1)])
 @pytest.mark.parametrize("worker", [CONTROLLER, EXECUTOR])
 def test_program_finishes_although_its_worker_loses_messages(worker, loss_probability, spare_count):
-    cluster, auditor, job = start_program(spare_count=spare_count, gate_count=600)
+    cluster, auditor, job = start_program(spare_count=spare_count, gate_count=300)
     drop_messages(cluster, [worker], loss_probability)
-    deadline_ns = cluster.time_ns + 20 * SECOND
-    assert cluster.run_until_done(20 * SECOND)
-    # An idle worker sends too few pings to measure a loss, and the program may finish before the move.
-    while not get_owners(cluster):
-        submit_mirror_program(cluster, gate_count=600)
+    deadline_ns = cluster.time_ns + 10 * SECOND
+    assert cluster.run_until_done(10 * SECOND)
+    # At the least loss a program finishes in 2 s, which is less than a loss must last for a move.
+    while loss_probability == 0.1 and not get_owners(cluster):
+        submit_mirror_program(cluster, gate_count=300)
         assert cluster.run_until_done(deadline_ns - cluster.time_ns)
     assert list_owners(cluster, worker) not in ([], [worker])
     cluster.simulator.interceptor = None
@@ -181,6 +184,40 @@ def test_worker_that_keeps_losing_few_messages_moves(worker, loss_probability):
     drop_messages(cluster, [worker], loss_probability)
     assert cluster.simulator.wait_until(lambda: get_owners(cluster), 25 * SECOND, SECOND)
     assert get_owners(cluster) == {worker: Owner("spare-0", 1)}
+
+
+def start_busy_worker(worker):
+    """Return a cluster in which `worker` has a slow core, and a turn of 90 ms twice in each second."""
+    cluster, _, _ = start_program(spare_count=1, gate_count=20)
+    submit_mirror_program(cluster, gate_count=1000, executions=10)
+    simulator = cluster.simulator
+    simulator.hosts[worker].core, simulator.hosts[worker].costs = Core(), NodeCosts(clock_read_ns=200_000)
+    for index in range(60):
+        simulator.schedule(cluster.time_ns + index * SECOND // 2, simulator.pause_node, worker, 90 * MILLISECOND, 3)
+    simulator.run_for(2 * SECOND)
+    assert simulator.get_node(worker).get_status().busy_fraction > 0.4
+    return cluster
+
+
+@pytest.mark.parametrize("worker", [CONTROLLER, EXECUTOR])
+def test_busy_worker_moves_only_once_it_loses_messages(worker):
+    cluster = start_busy_worker(worker)
+    cluster.simulator.run_for(5 * SECOND)
+    assert get_owners(cluster) == {} and cluster.simulator.get_node(worker).get_status().relay_loss_count == 0
+    drop_messages(cluster, [worker], 0.1)
+    assert cluster.simulator.wait_until(lambda: get_owners(cluster), 20 * SECOND, SECOND)
+    text = GatewayMetrics([]).format_metrics(cluster.get_cluster_status(), [], [], {}).decode()
+    assert f'qlease_worker_moves_total{{cause="lossy",worker="{worker[-1]}"}} 1.0' in text
+
+
+def test_busy_worker_whose_reports_lag_stays():
+    cluster = start_busy_worker(CONTROLLER)
+    cluster.simulator.interceptor = lambda source, _, payload: (
+        None if source == CONTROLLER and payload[0] == Kind.REPORT else payload
+    )
+    cluster.simulator.hosts[CONTROLLER].costs = NodeCosts(clock_read_ns=MILLISECOND)
+    cluster.simulator.run_for(8 * SECOND)
+    assert get_owners(cluster) == {}
 
 
 @pytest.mark.parametrize("worker", [CONTROLLER, EXECUTOR])

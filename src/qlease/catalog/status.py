@@ -53,7 +53,8 @@ class ProcessorSummary(msgspec.Struct, frozen=True, kw_only=True):
 class WorkerSummary(msgspec.Struct, frozen=True, kw_only=True):
     """The last status of one worker. A worker appears once it has been heard from or is down.
 
-    `fault_counts` and `paused_s` start at 0 with each process; see `WorkerStatus`.
+    `fault_counts` and `paused_s` start at 0 with each process; see `WorkerStatus`. `move_counts` has the worker's
+    moves by cause, and starts at 0 with each catalog leader.
     """
 
     index: int
@@ -64,6 +65,7 @@ class WorkerSummary(msgspec.Struct, frozen=True, kw_only=True):
     sent_frame_count: int
     fault_counts: dict[str, int] = {}
     paused_s: float = 0.0
+    move_counts: dict[str, int] = {}
 
 
 class Refusal(msgspec.Struct, frozen=True, kw_only=True):

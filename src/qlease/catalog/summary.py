@@ -179,7 +179,7 @@ def _summarize_processors(
 def _summarize_workers(leader: CatalogLeader) -> list[WorkerSummary]:
     statuses, down_workers = leader.workers.list_statuses(only_fresh=False), leader.workers.down_workers
     summaries = []
-    for index in sorted(statuses.keys() | down_workers):
+    for index in sorted(statuses.keys() | down_workers | leader.workers.move_counts.keys()):
         status = statuses.get(index)
         summaries.append(
             WorkerSummary(
@@ -190,6 +190,7 @@ def _summarize_workers(leader: CatalogLeader) -> list[WorkerSummary]:
                 relay_round_trip_ms=status.relay_round_trip_ns / MILLISECOND if status else 0.0,
                 sent_frame_count=status.sent_frame_count if status else 0,
                 fault_counts=status.fault_counts if status else {},
+                move_counts=dict(leader.workers.move_counts.get(index, {})),
                 paused_s=status.paused_ns / SECOND if status else 0.0,
             )
         )

@@ -68,6 +68,9 @@ class RelayClient:
         self._pinged_ns = self._pinged_all_ns = timeline.now_ns - IDLE_PING_INTERVAL_NS
         self._keepalive_due_ns = timeline.now_ns + IDLE_PING_INTERVAL_NS
         self._unanswered_since_ns: dict[str, int] = {}
+        # By relay that owes an answer, when another answered a ping that was not older. And the time of the last timer.
+        self._overtaken_ns: dict[str, int] = {}
+        self._checked_ns = timeline.now_ns
         self._sampled_ns: dict[str, int] = {}
         self._sequence = 0
         # By a sender's incarnation: its highest sequence, and a bit for each one up to that which has arrived.
@@ -99,7 +102,7 @@ class RelayClient:
                 if self._accept_sequence(batch):
                     receive_rows(decompress_frame(batch.rows))
             elif batch.incarnation == self._incarnation:
-                self._unanswered_since_ns.pop(relay, None)
+                self._record_answer(relay, batch.sent_ns)
                 # One sample per round trip, so that the pings that have waited for the same stall count once.
                 if relay in self._selected and batch.sent_ns >= self._sampled_ns.get(relay, batch.sent_ns):
                     self._sampled_ns[relay] = now_ns
@@ -125,7 +128,10 @@ class RelayClient:
         # If no relay answers, this worker may be the one that stalled.
         if len(overdue) < len(self._relays):
             self._selected = sorted(self._relays, key=overdue.__contains__)[: self._copy_count]
-        self.losses.record_overdue_relays(overdue, now_ns)
+        # This worker's own load delays all answers alike, and it has read its sockets since the last timer.
+        limit_ns, self._checked_ns = self._checked_ns - self._ping_timeout_ns, now_ns
+        late_relays = {relay for relay, time_ns in self._overtaken_ns.items() if time_ns < limit_ns}
+        self.losses.record_overdue_relays(late_relays, now_ns)
         is_idle = is_idle and not self.losses.is_suspicious
         if now_ns - self._pinged_ns >= (IDLE_PING_INTERVAL_NS if is_idle else PING_INTERVAL_NS):
             self._send_pings(overdue)
@@ -135,6 +141,13 @@ class RelayClient:
         if now_ns >= self._keepalive_due_ns:
             self._keepalive_due_ns = now_ns + PATH_KEEPALIVE_INTERVAL_NS
             self._send_empty_batches(self._relays, self._neighbors)
+
+    def _record_answer(self, relay: str, sent_ns: int) -> None:
+        self._unanswered_since_ns.pop(relay, None)
+        self._overtaken_ns.pop(relay, None)
+        for other, since_ns in self._unanswered_since_ns.items():
+            if since_ns <= sent_ns:
+                self._overtaken_ns.setdefault(other, self._timeline.now_ns)
 
     def _accept_sequence(self, batch: RelayBatch) -> bool:
         """Return whether `batch` is the first copy."""

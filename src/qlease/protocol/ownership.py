@@ -1,8 +1,11 @@
 """Which node runs each worker. A worker's own node is its *home*; another worker's node or a spare can stand in."""
 
 from collections.abc import Mapping
+from typing import Literal
 
 import msgspec
+
+MoveCause = Literal["silent", "dead", "lossy", "relays_unreachable", "shard_unreachable", "peer_unreachable", "return"]
 
 
 class Owner(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -13,7 +13,7 @@ from qlease.model.time_units import MILLISECOND
 from qlease.protocol.layout import Layout, get_node_index, get_role, get_worker_name
 from qlease.protocol.ledger_api import ShardStatus, WorkerStatus
 from qlease.protocol.node import Environment
-from qlease.protocol.ownership import MoveWorker, Owner, OwnerTable, get_owner
+from qlease.protocol.ownership import MoveCause, MoveWorker, Owner, OwnerTable, get_owner
 from qlease.protocol.relay_choice import list_candidates
 from qlease.runtime.router import RoutedNode
 
@@ -39,6 +39,8 @@ _PENALTY_TICKS: Final = 80
 _BROADCAST_TICKS: Final = 16
 # A node that has adopted a worker first loads its programs, so it is not replaced for a silence within this time.
 _ADOPTION_TICKS: Final = 16
+# A busier worker's reports may lag because of its load, which would follow it. It moves only to gain a path.
+_MAX_IDLE_BUSY_FRACTION: Final = 0.3
 _MAX_NEW_PROBES_PER_TICK: Final = 16
 _MAX_WORKERS_PER_NODE: Final = 4
 
@@ -66,7 +68,8 @@ class CatalogNode(RoutedNode[CatalogService]):
             self._next_tick_ns = now_ns + self._tick_ns
             if self._mover is None:
                 grace_ticks = _START_TICKS - leader.uptime_ns // self._tick_ns
-                self._mover = _WorkerMover(self, self.maps.current.layout, grace_ticks, leader.avoided_node_ticks)
+                layout, move_counts = self.maps.current.layout, leader.workers.move_counts
+                self._mover = _WorkerMover(self, layout, grace_ticks, leader.avoided_node_ticks, move_counts)
             shards = leader.shards
             statuses = leader.workers.list_statuses(only_fresh=True)
             self._mover.record_silences(leader.workers.silence_reporters)
@@ -96,8 +99,16 @@ class CatalogNode(RoutedNode[CatalogService]):
 class _WorkerMover:
     """Lives for one term of leadership. It counts its own ticks, so a stall of this process is no node's silence."""
 
-    def __init__(self, router: CatalogNode, layout: Layout, grace_ticks: int, avoided_ticks: Mapping[str, int]) -> None:
+    def __init__(
+        self,
+        router: CatalogNode,
+        layout: Layout,
+        grace_ticks: int,
+        avoided_ticks: Mapping[str, int],
+        move_counts: Mapping[int, collections.Counter[str]],
+    ) -> None:
         self._router = router
+        self._move_counts = move_counts
         self._layout = layout
         self._workers = layout.list_workers()
         self._grace_ticks, self._has_heard_node = grace_ticks, False
@@ -118,6 +129,8 @@ class _WorkerMover:
         self._move_ticks: dict[str, int] = {}
         # By worker, a count that rises in each tick in which it is disconnected, and falls in any other.
         self._disconnected_ticks: collections.Counter[str] = collections.Counter()
+        # By such a worker, the last cause, and whether it was busy then.
+        self._causes: dict[str, tuple[MoveCause, bool]] = {}
         # By node that a disconnected worker has left, the tick until which it is the last choice.
         self._avoided_until_ticks = dict(avoided_ticks)
         # By disconnected worker, the tick until which it moves only to a node that has more paths than its present one.
@@ -183,17 +196,23 @@ class _WorkerMover:
             is_overdue = self._tick - first_tick >= _SILENT_TICKS and not self._is_starting(node)
             is_adopting = self._tick - self._move_ticks.get(worker, -_ADOPTION_TICKS) < _ADOPTION_TICKS
             if is_overdue and not is_adopting and self._answer_ticks.get(spare, 0) >= self._tick - _SILENT_TICKS:
-                self._move_worker_away(worker, spare, "a shard reports it silent")
+                self._move_worker_away(worker, spare, "silent")
             for name in (node, spare):
                 router.send_table(name, is_request=True)
             self._probe_indirectly(node)
 
     def run_tick(
-        self, statuses: Mapping[int, WorkerStatus], disconnected_workers: Set[int], shard_leaders: Sequence[str]
+        self,
+        statuses: Mapping[int, WorkerStatus],
+        disconnected_workers: Mapping[int, MoveCause],
+        shard_leaders: Sequence[str],
     ) -> None:
         router = self._router
         self._tick += 1
         self._shard_leaders = shard_leaders
+        for index, cause in disconnected_workers.items():
+            is_busy = index in statuses and statuses[index].busy_fraction > _MAX_IDLE_BUSY_FRACTION
+            self._causes[get_worker_name(index)] = cause, is_busy
         self._update_disconnections(set(map(get_worker_name, disconnected_workers)))
         owners = {worker: router.owners[worker] for worker in router.owners if worker in self._heard_ticks}
         away = {worker: owner for worker, owner in owners.items() if owner.node != worker}
@@ -243,7 +262,7 @@ class _WorkerMover:
             if self._is_home_ready(worker) and (
                 self._is_dead(owner.node) or (self._tick >= return_tick and self._probe_home(worker, owner.node))
             ):
-                self._propose_move(worker, worker, "its home is ready")
+                self._propose_move(worker, worker, "return")
 
     def _probe_home(self, worker: str, node: str) -> bool:
         """Return whether the home of `worker` reaches the neighbors for whose sake it has moved to `node`."""
@@ -280,12 +299,12 @@ class _WorkerMover:
             adopter = next(iter(adopters), None) if is_dead else self._probe_adopters(worker, adopters)
             if adopter is not None:
                 counts[adopter] += 1
-                self._move_worker_away(worker, adopter, "its node is dead" if is_dead else "it is disconnected")
+                self._move_worker_away(worker, adopter, "dead" if is_dead else self._get_cause(worker))
 
-    def _move_worker_away(self, worker: str, adopter: str, reason: str) -> None:
+    def _move_worker_away(self, worker: str, adopter: str, cause: MoveCause) -> None:
         if self._tick - self._return_ticks.get(worker, -_FLAP_TICKS) < _FLAP_TICKS:
             self._earliest_return_ticks[worker] = self._tick + _PENALTY_TICKS
-        self._propose_move(worker, adopter, reason)
+        self._propose_move(worker, adopter, cause)
 
     def _probe_adopters(self, worker: str, adopters: list[str]) -> str | None:
         """Test `adopters` in turn, and last the worker's home. Return one as soon as `worker` should move to it."""
@@ -301,7 +320,10 @@ class _WorkerMover:
             adopter = next(name for name in adopters if name not in rejected)
             probe = PathProbe(node, adopter, self._list_peer_groups(worker))
         is_settled = self._tick < self._settled_until_ticks.get(worker, 0)
-        should_move = probe.evaluate_move(requires_improvement=is_settled or worker in self._cuts.required_peers)
+        is_overloaded = self._causes.get(worker) == ("shard_unreachable", True)
+        should_move = probe.evaluate_move(
+            requires_improvement=is_settled or is_overloaded or worker in self._cuts.required_peers
+        )
         if should_move is None:
             self._path_probes[worker] = probe
             probe.send_probes(self._router)
@@ -321,9 +343,13 @@ class _WorkerMover:
     def _group_peer_nodes(self, peers: Set[str]) -> list[list[str]]:
         return [[node] for node in sorted({get_owner(self._router.owners, peer).node for peer in peers})]
 
-    def _propose_move(self, worker: str, node: str, reason: str) -> None:
+    def _propose_move(self, worker: str, node: str, cause: MoveCause) -> None:
         def finish(_: object = None) -> None:
             del self._proposed_workers[worker]
+
+        def count_move(_: object) -> None:
+            finish()
+            self._move_counts[get_node_index(worker)][cause] += 1
 
         if worker not in self._proposed_workers:
             self._proposed_workers[worker], self._move_ticks[worker] = node, self._tick
@@ -340,8 +366,8 @@ class _WorkerMover:
                 self._settled_until_ticks.pop(worker, None)
             self._disconnected_ticks.pop(worker, None)
             owner = Owner(node, previous.epoch + 1)
-            _logger.warning("moving %s to %s in epoch %d, because %s", worker, node, owner.epoch, reason)
-            self._router.node.replica.propose(encode_command(MoveWorker(worker, owner)), finish, finish)
+            _logger.warning("moving %s to %s in epoch %d, cause: %s", worker, node, owner.epoch, cause)
+            self._router.node.replica.propose(encode_command(MoveWorker(worker, owner)), count_move, finish)
 
     def _probe_nodes(self) -> None:
         limit = self._tick - _PROBE_TICKS
@@ -384,6 +410,10 @@ class _WorkerMover:
 
     def _is_starting(self, node: str) -> bool:
         return self._heard_ticks.get(node) is None and self._tick < self._grace_ticks
+
+    def _get_cause(self, worker: str) -> MoveCause:
+        """Return why `_is_disconnected` holds."""
+        return "peer_unreachable" if worker in self._cuts.required_peers else self._causes[worker][0]
 
     def _is_disconnected(self, worker: str) -> bool:
         return self._disconnected_ticks[worker] >= _DISCONNECTED_TICKS or worker in self._cuts.required_peers

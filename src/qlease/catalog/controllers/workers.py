@@ -7,7 +7,7 @@ recently down twice, is only avoided by new placements.
 
 import functools
 import statistics
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Mapping, Set
 from dataclasses import dataclass
 
@@ -18,6 +18,7 @@ from qlease.model.time_units import SECOND
 from qlease.protocol.layout import Layout, get_worker_name
 from qlease.protocol.ledger_api import LATENCY_BUCKETS_MS, GetWorkerStatus, ShardStatus, WorkerStatus
 from qlease.protocol.node import Environment
+from qlease.protocol.ownership import MoveCause
 from qlease.runtime.rpc.client import RequestClient
 
 # A worker, or the connection between two, is down once it has been suspect for this long without interruption.
@@ -28,8 +29,9 @@ FRESH_NS = SECOND
 _WITNESS_COUNT = 3
 # A worker with this `relay_loss_count` loses messages. It stays up, because no other node may be better.
 MIN_LOSS_COUNT = 3
-# A busier worker's own load makes the answers to its pings late, and would do so on any other node.
-MAX_LOSSY_BUSY_FRACTION = 0.3
+# A saturated host drops some packets itself, and would do so anywhere. So the losses of a busy worker count only by its
+# idle share, down to this.
+_MIN_LOSS_WEIGHT = 1 / 4
 # A worker that has gone down twice within this time is unreliable, until this long after the last time.
 UNRELIABLE_NS = 60 * SECOND
 # A worker is slow while its lag plus its round trip to the relays exceeds this multiple of the median worker's, plus
@@ -58,7 +60,9 @@ class WorkerMonitor:
     ) -> None:
         self.down_workers: set[int] = set()
         # These answer probes, but reach no relay, lose messages or are silent for a shard, unlike as many others.
-        self.disconnected_workers: set[int] = set()
+        self.disconnected_workers: dict[int, MoveCause] = {}
+        # By worker, the moves that this leader has committed.
+        self.move_counts: defaultdict[int, Counter[str]] = defaultdict(Counter)
         # The pairs of neighbors, neither of them disconnected, of which one reports the other unreachable.
         self.worker_cuts: set[frozenset[int]] = set()
         # By worker, the shards that report it silent.
@@ -181,14 +185,17 @@ class WorkerMonitor:
         }
         disconnected = {worker for worker in statuses if frozenset((worker,)) in suspects}
         witnesses = (statuses.keys() - disconnected).intersection(self._layout.processor_workers)
-        self.disconnected_workers = set(disconnected) if len(disconnected) <= len(witnesses) else set()
+        self.disconnected_workers = {
+            worker: "relays_unreachable" if frozenset((worker,)) in cuts else "shard_unreachable"
+            for worker in (disconnected if len(disconnected) <= len(witnesses) else ())
+        }
         lossy = {
             worker
             for worker, status in statuses.items()
-            if status.relay_loss_count >= MIN_LOSS_COUNT and status.busy_fraction <= MAX_LOSSY_BUSY_FRACTION
+            if round(status.relay_loss_count * max(1 - status.busy_fraction, _MIN_LOSS_WEIGHT)) >= MIN_LOSS_COUNT
         }
         if len(lossy) <= sum(not statuses[worker].relay_loss_count for worker in witnesses):
-            self.disconnected_workers |= lossy
+            self.disconnected_workers.update(dict.fromkeys(lossy, "lossy"))
         self.worker_cuts = {cut for cut in cuts if len(cut) == 2 and cut.isdisjoint(self.disconnected_workers)}
         faulty_workers = self.down_workers | disconnected | lossy
         doubted |= lossy

@@ -149,13 +149,18 @@ def _collect_resources(status: ClusterStatus) -> Iterator[Metric]:
     yield _build_gauge("worker_busy_ratio", "Recent share of time spent on events.", "worker", busy_fractions)
     paused_s = {str(worker.index): worker.paused_s for worker in status.workers if worker.paused_s}
     yield _build_counter("links_paused_seconds", "Time for which a controller paused its links.", "worker", paused_s)
-    faults = CounterMetricFamily(
-        "qlease_worker_faults", "Rollbacks that a worker requested.", labels=["worker", "cause"]
-    )
-    for worker in status.workers:
-        for cause, count in worker.fault_counts.items():
-            faults.add_metric([str(worker.index), cause], count)
-    yield faults
+    fault_counts = {worker.index: worker.fault_counts for worker in status.workers}
+    yield _build_cause_counter("worker_faults", "Rollbacks that a worker requested.", fault_counts)
+    move_counts = {worker.index: worker.move_counts for worker in status.workers}
+    yield _build_cause_counter("worker_moves", "Moves of a worker to another node.", move_counts)
+
+
+def _build_cause_counter(name: str, description: str, worker_counts: Mapping[int, Mapping[str, int]]) -> Metric:
+    family = CounterMetricFamily(f"qlease_{name}", description, labels=["worker", "cause"])
+    for worker, counts in worker_counts.items():
+        for cause, count in counts.items():
+            family.add_metric([str(worker), cause], count)
+    return family
 
 
 def _build_gauge(name: str, description: str, label: str, values: Mapping[str, float]) -> Metric:
