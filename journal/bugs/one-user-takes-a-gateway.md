@@ -14,3 +14,6 @@
 - Cost: a large read can get 429, a user's 17th concurrent listing waits, and an evicted connection may have had a request in progress.
   Responses to other methods are not charged, because their change has already committed.
 - Tests: `tests/gateway/test_isolation.py`.
+
+A later tester found that `/v1/dashboard`, `/v1/cluster` and `/v1/retention` took no slot of their user. With 4,000 connections to the first, another user's Bell circuit took up to 2.6 s.
+They now do; the test is `test_concurrent_reads_of_the_aggregator_wait_in_the_gateway`.

@@ -12,7 +12,7 @@ from qlease.gateway.backend import MAX_USER_READ_COUNT
 from qlease.gateway.middleware.connection_table import ConnectionTable
 from qlease.gateway.options import MIB
 from qlease.model.errors import NotFoundError
-from qlease.protocol.catalog_api import GetTestbed, UpdateUser
+from qlease.protocol.catalog_api import GetRetention, GetTestbed, UpdateUser
 from qlease.protocol.ledger_api import GetStorageUsage, RevokeCredentials
 from tests.expected_failures import expect_failure
 from tests.gateway.harness import assert_error, format_request, wait_until
@@ -79,6 +79,7 @@ def test_full_table_evicts_only_from_the_largest_owner_beyond_its_share():
     [
         ("GET", "/v1/testbeds/latest", GetTestbed, 1),
         ("GET", "/v1/configuration?testbed_version=9", GetTestbed, 1),
+        ("GET", "/v1/retention", GetRetention, 1),
         ("GET", "/v1/storage", GetStorageUsage, 2),
         ("PATCH", "/v1/users/alice", UpdateUser, 1),
         ("POST", "/v1/users/alice/token", RevokeCredentials, 2),
@@ -101,3 +102,22 @@ def test_concurrent_requests_of_one_user_wait_in_the_gateway(gateway, method, pa
     assert len(gateway.cluster.list_requests(request_type)) == fan_out * MAX_USER_READ_COUNT
     gateway.call_in_loop(released.set)
     assert {read_response(connection) for connection in connections} <= {404, 503}
+
+
+@pytest.mark.parametrize("path", ["/v1/dashboard", "/v1/cluster"])
+def test_concurrent_reads_of_the_aggregator_wait_in_the_gateway(gateway, monkeypatch, path):
+    released, users, requests = asyncio.Event(), [], []
+
+    async def block_request(request, response_type):
+        requests.append(request)
+        await released.wait()
+        raise NotFoundError("the request was released")
+
+    monkeypatch.setattr(gateway.state.aggregators, "read", block_request)
+    gateway.state.rate_limiter.count_request = users.append
+    connections = [gateway.send_raw(format_request("GET", path)) for _ in range(2 * MAX_USER_READ_COUNT)]
+    wait_until(lambda: len(users) == len(connections))
+    assert gateway.bob.get("/v1/me").is_success
+    assert len(requests) == MAX_USER_READ_COUNT
+    gateway.call_in_loop(released.set)
+    assert set(map(read_response, connections)) == {404}

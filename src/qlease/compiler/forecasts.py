@@ -7,6 +7,7 @@ from qlease.compiler.payload import ForecastRequest
 from qlease.compiler.pipeline import compile_submission
 from qlease.compiler.submission import decode_submission
 from qlease.forecast.runs import forecast_program
+from qlease.model.slots import build_backbone_testbed
 from qlease.model.testbed import Testbed, apply_noise
 from qlease.protocol.estimates import RunForecast
 from qlease.protocol.program_codec import FIRST_PART_SECTION, FRAME_SECTION
@@ -21,4 +22,5 @@ def forecast_request(request: ForecastRequest) -> RunForecast:
     else:
         sections = range(FIRST_PART_SECTION, FIRST_PART_SECTION + len(request.demand.qubit_counts))
         frame_graph, *part_graphs = (bytes(request.program.unpack_section(i)) for i in (FRAME_SECTION, *sections))
+    testbed = build_backbone_testbed(testbed) if request.spans_regions else testbed
     return forecast_program(part_graphs, frame_graph, request.demand, request.estimate, testbed, request.settings)

@@ -52,6 +52,7 @@ class ForecastRequest(msgspec.Struct, frozen=True, array_like=True):
     estimate: AdmissionEstimate
     testbed: TestbedSpec
     settings: Settings
+    spans_regions: bool = False
 
 
 def encode_forecast_request(request: ForecastRequest) -> bytes:

@@ -59,7 +59,8 @@ class RetentionRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 async def get_cluster(call: Call) -> web.Response:
     """Return goodput, load, shards, devices, refusals and `urls`, and with `replicas` every coordinator process."""
     request = ReadSummary(call.owner_filter, decode_query(call.request.query, ClusterQuery).replicas)
-    summary = await call.gateway.aggregators.read(request, Summary)
+    async with call.hold_slot("summary"):
+        summary = await call.gateway.aggregators.read(request, Summary)
     fields = join_json_objects(summary.fields, call.gateway.encode_own_fields())
     return build_devices_response(call.request, summary.devices, fields)
 
@@ -153,7 +154,8 @@ async def set_retention(call: Call) -> web.Response:
 
 async def get_retention(call: Call) -> web.Response:
     """Return `retention_s`, the shortest period that a shard may apply, and `requested_retention_s`, the last set."""
-    retention = await call.gateway.backend.call_catalog(GetRetention(), Retention)
+    async with call.hold_slot():
+        retention = await call.gateway.backend.call_catalog(GetRetention(), Retention)
     return build_json_response({"retention_s": retention.shortest_s, "requested_retention_s": retention.period_s})
 
 

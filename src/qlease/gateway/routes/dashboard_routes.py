@@ -26,7 +26,8 @@ async def get_dashboard(call: Call) -> web.Response:
     """
     query, own_fields = decode_query(call.request.query, DashboardQuery), call.gateway.encode_own_fields()
     request = ReadOverview(call.user, call.owner_filter, query.tag, query.unfinished)
-    overview: Overview = await call.gateway.aggregators.read(request, Overview)
+    async with call.hold_slot("summary"):
+        overview: Overview = await call.gateway.aggregators.read(request, Overview)
     parts = {
         b"cluster": join_json_objects(own_fields, overview.cluster),
         b"health": overview.health and join_json_objects(own_fields, overview.health),

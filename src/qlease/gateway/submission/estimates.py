@@ -71,7 +71,8 @@ class Estimator:
     ) -> dict[str, object]:
         placed = await self._backend.call_catalog(EstimateProgram(demand, user.name), AdmissionEstimate)
         layout = self._backend.layout
-        request = ForecastRequest(program, body, demand, placed, layout.testbed, layout.settings)
+        region_count = len({layout.processor_regions[index] for index in placed.placement.collect_processors()})
+        request = ForecastRequest(program, body, demand, placed, layout.testbed, layout.settings, region_count > 1)
         async with self._queue.hold_slot(user, len(body)):
             payload = await self._run_compiler(await asyncio.to_thread(encode_forecast_request, request))
         forecast = msgspec.msgpack.decode(payload, type=RunForecast)
