@@ -1,4 +1,4 @@
-# A rollback drops the accumulated wait of a remote operation (open)
+# A rollback drops the accumulated wait of a remote operation (open if the controller fails)
 
 Found by a model that measured [the schedule](../hosts-pauses.md) under faults. An unfinished remote operation starts its wait again in the next epoch, so its qubits relax for too short a time.
 
@@ -30,11 +30,26 @@ The variant "alive" takes only operations whose routes include all of its proces
 The credit repairs the first case, and misses the last, where nothing commits meanwhile. It also turns a late lease into 256 ms of noise, which is the defect that the schedule was built to remove.
 The results do not say when an uncommitted operation began to wait, so no rule on them can tell these apart. I did not keep it.
 
-## What would work
+## The fix
 
-The devices would have to report the wait of every open operation, and the shard to store it and pass it to the next epoch: a row in each report for each waiting operation. A controller that fails would still lose the part since its last report.
+The controller knows when each wait began, so it keeps the waits of a relaxing run until they must have committed (`devices/region/interrupted_waits.py`). The next epoch's plan shows which operations were lost.
+A processor's *cut* is the first lost step on it. The operation that ended there keeps its whole wait, in place of the repeated one. One that was waiting at the cut adds its failed attempts to its next wait, which is exact because
+generation has no memory. Counting until the revocation instead would count the lost operations' turns on the link twice.
 
-Test: `test_rollback_is_left_out_of_a_chain_that_longer_routes_starve`, an expected failure.
+The controller reports the corrected times in the rows that executors send, of which a shard already keeps the latest. So no message, command or stored format changes.
+
+| Case | No fault | Before | Now |
+|---|---|---|---|
+| The starved chain, if one of its own workers restarts | 860 | 592, 610 | 858, 860 |
+| The same, if the worker at the far end restarts | 860 | 562 | 810 |
+| The same, if the controller restarts | 860 | 624 | 624 |
+| One gate beside a chain of 300, with `lease_window` 8 | 3 | 3 | 3 |
+| The four slow gates, 150 seeds | 782 +- 32 | 671 +- 31 | 796 +- 32 |
+
+A controller keeps 33 bytes for each end and swap of the last 1.1 s or so, and at most 16 MiB for stopped runs. It records nothing for programs without T1 or T2.
+
+Test: `test_rollback_is_left_out_of_a_chain_that_longer_routes_starve`. Its case with the controller's failure is an expected failure: the waits die with the process, and a move to another controller leaves them behind.
+Keeping them would need a row for each waiting operation in every report.
 
 ## Pairs that nobody saw
 

@@ -162,9 +162,14 @@ def test_fault_is_left_out_of_the_queue_of_a_link(sampling_jobs, fault):
     assert actual_ns.max() == pytest.approx(expected_ns.max(), rel=0.01)
 
 
-@expect_failure("a rollback drops the wait that an unfinished remote operation has accumulated", "assert actual_end_ns")
-def test_rollback_is_left_out_of_a_chain_that_longer_routes_starve(sampling_jobs):
-    for inject_fault in (None, restart_worker):
+CONTROLLER_FAILURE = expect_failure(
+    "only the controller knows the waits that a rollback interrupts", "assert actual_end_ns"
+)
+
+
+@pytest.mark.parametrize("worker", ["worker-1", "worker-2", pytest.param("worker-0", marks=CONTROLLER_FAILURE)])
+def test_rollback_is_left_out_of_a_chain_that_longer_routes_starve(sampling_jobs, worker):
+    for inject_fault in (None, lambda cluster: restart_worker(cluster, worker)):
         run_program(repeat(CONTENDED_GATES, 100), (0, 3, 0, 2, 1, 3, 1, 2), inject_fault, claim_protocol="wound-wait")
     expected_end_ns, actual_end_ns = (get_times_ns(job).max() for job in sampling_jobs)
     assert actual_end_ns == pytest.approx(expected_end_ns, rel=0.05)

@@ -243,7 +243,7 @@ class RunPlan(msgspec.Struct, array_like=True):
     execution's first to the highest committed one: 0 if it is not committed, and otherwise 4 plus the Pauli by-product
     of a remote operation's measured bits (1 is Z on the first qubit; 2 is X for CX, or Z for CZ, on the second).
     Only the worker of part `run % part count` gets `frame` and `committed`, and only if the program `has_frame`.
-    A controller gets those too, and every part. Its executors get no part.
+    A controller gets those too, `committed` also with `has_relaxation`, and every part. Its executors get no part.
     `is_urgent` is that of its `ProgramGraph`, and `has_relaxation` that of its `CompiledProgram`.
     """
 

@@ -18,6 +18,7 @@ from qlease.devices.load_queue import LoadQueue
 from qlease.devices.messages import BackbonePart, ChannelMessage, RunReady, SchedulePart, Window
 from qlease.devices.region import tracing
 from qlease.devices.region.grouping import NO_ROWS, pack_groups, select_rows
+from qlease.devices.region.interrupted_waits import InterruptedWaits
 from qlease.devices.region.reporting import report_heralds
 from qlease.model.steps import Steps
 from qlease.protocol.reports import ReadyReport, RunPlan
@@ -68,6 +69,7 @@ class Controller(Generic[SchedulerT]):
             host.testbed, host.layout.settings, host.layout.processor_workers, seed, host.is_tracing
         )
         self.copier = HeraldCopier(host, worker)
+        self._interrupted_waits = InterruptedWaits(host, self.scheduler)
         self._children: dict[int, set[int]] = {}
         self._waiting: dict[int, WaitingRun] = {}
         # The waiting runs that are ready.
@@ -122,6 +124,7 @@ class Controller(Generic[SchedulerT]):
 
     def stop_run(self, run: int) -> None:
         del self._children[run]
+        self._interrupted_waits.stop_run(run, self._get_horizon_ns())
         self._loads.remove_run(run)
         self._waiting.pop(run, None)
         self._unleased_runs.pop(run, None)
@@ -174,6 +177,7 @@ class Controller(Generic[SchedulerT]):
         self._pause_ns += self.scheduler.advance(earliest_ns, horizon_ns, max_event_count)
         schedule, event_count = self.scheduler.take_schedule(), self.scheduler.take_event_count()
         self._herald_count += len(schedule.heralds)
+        self._interrupted_waits.record_steps(schedule.steps)
         self._report_heralds(schedule.heralds)
         if host.is_tracing:
             traces = tracing.predict_heralds(host, schedule.heralds, self.scheduler.pause_ns)
@@ -261,6 +265,7 @@ class Controller(Generic[SchedulerT]):
         yield from self.scheduler.load_run(tables, number, get_start_ns)
         del self._waiting[number]
         self._started.add(number)
+        self._interrupted_waits.start_run(waiting.plan)
         self.scheduler.set_lease(run.lease, get_start_ns())
 
     def _report_heralds(self, records: Records) -> None:
