@@ -19,6 +19,7 @@ from qlease.verify.simulation.scenario import (
     FIRST_MAP_CHANGE_SEED,
     FIRST_SCHEDULER_SEED,
     FIRST_SLOW_NETWORK_SEED,
+    FIRST_STREAM_SEED,
     OTHER_CLAIM_PROTOCOLS,
     run_seed,
 )
@@ -54,6 +55,11 @@ def test_promises_hold_under_random_faults(first_seed):
 @pytest.mark.parametrize("index", [*range(8), *range(FIRST_MAP_CHANGE_SEED, FIRST_MAP_CHANGE_SEED + 4)])
 def test_promises_hold_under_random_faults_with_a_scheduler_for_each_region(index):
     check_seed_results([run_seed(FIRST_SCHEDULER_SEED + index)])
+
+
+@pytest.mark.parametrize("index", [0, 1, FIRST_MAP_CHANGE_SEED])
+def test_promises_hold_under_random_faults_during_early_admissions(index):
+    check_seed_results([run_seed(FIRST_STREAM_SEED + index)])
 
 
 @pytest.mark.parametrize("protocol", OTHER_CLAIM_PROTOCOLS)

@@ -66,6 +66,8 @@ FIRST_PURIFYING_SEED: Final = 2_000_000_000
 # From this seed on, each region has its own scheduler, more programs compete for few data qubits, and the ranges below
 # `FIRST_REGIONAL_SEED` repeat.
 FIRST_SCHEDULER_SEED: Final = 5_000_000_000
+# From this seed on, a stream of short programs also keeps the schedulers' leases, so that they admit many early.
+FIRST_STREAM_SEED: Final = 7_000_000_000
 MAP_CHANGE_TIMEOUT_NS: Final = 60 * SECOND
 # Small limits make short runs split commands, roll segments, compact the log and transfer snapshots.
 SMALL_LIMITS: Final = Limits(
@@ -124,6 +126,7 @@ def run_seed(seed: int, node_types: NodeTypes | None = None, is_pooling: bool = 
         cluster.run_until(MEASURED_START_NS)
     scheduling = SchedulingMonitor(cluster) if has_schedulers else None
     submissions_ns = _submit_programs(cluster, random) + (_add_competition(cluster, random) if has_schedulers else [])
+    submissions_ns += _add_stream(cluster, random) if seed >= FIRST_STREAM_SEED else []
     kinds = [*injector.all_kinds, *LASTING_KINDS * 3] if has_lasting_fault else injector.kinds
     operator = SimulatedOperator(cluster)
     if index >= FIRST_DEPLOYMENT_SEED:
@@ -377,6 +380,18 @@ def _add_competition(cluster: SimulatedCluster, random: Random) -> list[int]:
         submission = msgspec.structs.replace(program.submission, deadline_s=random.choice((None, None, 600.0)))
         name = random.choice((user.name, "user-0", "user-1"))
         cluster.submit(submission, name, at_ns=at_ns, expected=program.expected, retry_overload=random.random() < 0.7)
+    return times_ns
+
+
+def _add_stream(cluster: SimulatedCluster, random: Random) -> list[int]:
+    """Submit short programs at random times within about a second. Return the time of each."""
+    start_ns = cluster.time_ns + random.randrange(FAULT_PERIOD_NS // 2, FAULT_PERIOD_NS * 3 // 4)
+    times_ns = [start_ns + random.randrange(SECOND) for _ in range(30)]
+    for at_ns in times_ns:
+        program = generate_mirror_program(random, partition=[0, 1], gate_count=6, pinned=False)
+        job = cluster.submit(program.submission, "user-0", at_ns=at_ns, expected=program.expected, retry_overload=True)
+        if random.random() < 0.1:
+            cluster.cancel(job, at_ns + random.randrange(100 * MILLISECOND))
     return times_ns
 
 
