@@ -143,3 +143,11 @@ These are means of up to three hosts, with 319 to 2,585 samples for a role. A sa
 - I ranked the hosts by 10 s of `doctor`'s loop while all were busy. A second measurement 13 minutes later had a correlation of 0.12 with it. Under load, the loop's mean was 81 ns and its minimum 42, at the median host.
   So a speed is mostly a property of the moment, and the planner's choice of fast hosts gained little.
 - An unmeasured load was to precede each run. It never started, because the bound of `service --scale 0.2 --duration 8 --seed 99` spent over 25 s in its linear program on a fast machine, and the script's timeout ended it.
+
+## The second series
+
+Questions that need separate, stalling hosts:
+
+1. With the new reports, credits and revocations, does `--scale 0.75` run without a storm?
+2. How long are the stalls of executors and controllers, and for which cause do links pause? The lookahead, which every small program waits for, should follow from that.
+3. Do 16 regions relieve the controllers by more than they cost the backbone?
