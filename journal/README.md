@@ -58,6 +58,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [Final states by construction](final-by-construction.md)
 - [Heralds of a lost worker](lost-heralds.md)
 - [Copies before heralds](herald-copies.md)
+- [Relays sync their copies of heralds](synced-herald-copies.md)
 - [Final states on starved hosts](starved-hosts.md)
 - [What is stored of a program](stored-programs.md)
 - [The largest program](large-programs.md)

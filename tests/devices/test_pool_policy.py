@@ -94,12 +94,13 @@ def test_pool_hides_the_generation_time_of_slow_links():
     assert counts[1] > 1.2 * counts[0] > 0
 
 
-@pytest.mark.parametrize("delays", [{"sync_ns": (40 * MILLISECOND,) * 2}, {"latency_ns": 5 * MILLISECOND}], ids=str)
+@pytest.mark.parametrize("delays", [{"replica_delay_ns": 39 * MILLISECOND}, {"latency_ns": 5 * MILLISECOND}], ids=str)
 def test_slow_disks_and_networks_change_no_storage_time(delays):
-    def list_storage_times_ms(**arguments):
+    def list_storage_times_ms(replica_delay_ns=0, **arguments):
         cluster = SimulatedCluster(
             create_pool_cluster(success_probability=1, memory_loss_probability=0).layout, **arguments
         )
+        cluster.disk_delays_ns.update(dict.fromkeys(cluster.disks, replica_delay_ns))
         cluster.run_until(3 * SECOND)
         job = submit_mirror_program(cluster, (0, 1))
         run_and_audit(cluster)

@@ -72,7 +72,7 @@ class DiskProcess(Process):
 
         group = self.group
         with (
-            mock.patch.object(disk_storage, "_WriterThread", SimulatedThread),
+            mock.patch.object(disk_storage, "WriterThread", SimulatedThread),
             mock.patch.object(database.secrets, "token_bytes", group.random.randbytes),
         ):
             return DiskStorage(

@@ -223,21 +223,16 @@ def test_replica_at_the_newest_index_must_hold_every_result(case, current_replic
     assert [violation.promise for violation in case.list_violations()] == ([] if is_clean else ["P3"])
 
 
-@pytest.mark.parametrize(
-    ("isolation_s", "revocation_delay_s", "has_cause"),
-    [(math.inf, 0.5, True), (math.inf, 1.5, False), (2, 0.5, False), (None, 0.5, False)],
-)
-def test_unlisted_herald_is_a_violation_even_if_an_isolation_explains_it(
-    case, isolation_s, revocation_delay_s, has_cause
-):
+@pytest.mark.parametrize("isolation_s", [math.inf, 2, None])
+def test_no_isolation_explains_an_unlisted_herald(case, isolation_s):
     event = case.find_event(HeraldTrace, case.first.pairs[0])
     record, heralded_at = replace(event.record, pair_id=f"{event.record.pair_id}9"), event.record.time_ns / SECOND
     case.events.append(event._replace(record=record, may_be_unreported=True))
     isolations = {record.pair_id: [Outage(heralded_at, heralded_at + isolation_s)]} if isolation_s else {}
     case.context = case.context._replace(list_isolations=isolations.get)
-    case.program.epoch_end_times[0] = heralded_at + revocation_delay_s
+    case.program.epoch_end_times[0] = heralded_at + 0.5
     (violation,) = case.list_violations()
-    assert (violation.promise, violation.subject, bool(violation.cause)) == ("P5", f"pair {record.pair_id}", has_cause)
+    assert (violation.promise, violation.subject, violation.cause) == ("P5", f"pair {record.pair_id}", None)
 
 
 def test_violations_with_a_cause_do_not_displace_the_others():
@@ -256,6 +251,12 @@ def test_isolation_explains_a_late_pair_only_for_its_duration(case, start_s, end
     context = case.context._replace(list_isolations=lambda _: [Outage(start_s, end_s)])
     case.program.epoch_end_times[0] = 0.5
     assert bool(find_listing_fault(case.program, case.first.pairs[0], 0, listed_s, context)) == has_cause
+
+
+def test_isolation_explains_no_pair_whose_id_read_as_live_beyond_its_limit(case):
+    context = case.context._replace(list_isolations=lambda _: [Outage(0, 3)])
+    case.program.epoch_end_times[0] = 1.5
+    assert find_listing_fault(case.program, case.first.pairs[0], 0, 3.5, context) is None
 
 
 def test_period_within_a_trace_is_not_untraced():

@@ -26,7 +26,7 @@ from tests.verify.harness import (
 
 # It hosts link 0 and both of its ends.
 WORKER = "worker-0"
-LATE, UNLISTED = "assert not late_pairs", "assert not unlisted_pairs"
+LATE = "assert not late_pairs"
 
 
 def start_program(cluster):
@@ -157,7 +157,6 @@ def test_pairs_are_final_in_time_if_a_survivor_succeeds_a_majority_with_slow_wal
     check_recovery(auditor)
 
 
-@expect_failure("no record of the last heralds survives, and log time steps beyond their limit", UNLISTED)
 def test_pairs_are_listed_if_every_node_restarts_with_a_fast_wall_clock():
     auditor = SimulatedAuditor(cluster := create_cluster())
     submit_mirror_program(cluster, (0, 1) * 4)
@@ -166,6 +165,24 @@ def test_pairs_are_listed_if_every_node_restarts_with_a_fast_wall_clock():
         host.wall_clock_offset_ns = 5 * SECOND
     restart_nodes(cluster, list(cluster.simulator.hosts))
     check_recovery(auditor)
+
+
+@pytest.mark.parametrize("settings", [{}, {"feed_forward": "ledger"}, {"policy": "reserve-after-herald"}])
+@pytest.mark.parametrize("downtime_ms", [0, 3000])
+def test_pairs_are_final_in_time_through_a_power_failure_of_every_node(settings, downtime_ms):
+    testbed = build_line_testbed(4, coordinator_round_trip_ms=(1, 10))
+    auditor = start_program(cluster := create_cluster(testbed, **settings))
+    restart_nodes(cluster, list(cluster.simulator.hosts), downtime_ms)
+    assert_no_violation(auditor.audit_after_recovery())
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_slow_or_full_disks_on_a_minority_of_the_relays_cause_no_rollback(is_full):
+    auditor = start_program(cluster := create_cluster(coordinator_count=5))
+    for name in cluster.layout.list_relays()[:2]:
+        cluster.herald_disks[name].is_full, cluster.disk_delays_ns[name] = is_full, 600 * MILLISECOND * (not is_full)
+    assert_no_violation(auditor.audit_after_recovery())
+    assert cluster.jobs[0].status.rollback_count == 0
 
 
 def test_pairs_are_listed_if_a_partition_cuts_off_two_workers_until_they_move():

@@ -259,7 +259,7 @@ def test_copy_that_arrives_after_its_cancellation_is_not_listed():
 def test_cancellation_that_is_lost_once_still_reaches_the_only_holder():
     cluster, auditor, _ = start_program()
     simulator, holder = cluster.simulator, list_candidates(cluster.layout, 0)[0]
-    copier, store = simulator.get_node(WORKER)._controller.copier, simulator.get_node(holder)._heralds
+    copier, store = simulator.get_node(WORKER)._controller.copier, simulator.get_node(holder).heralds
 
     def deliver_copies_to_holder(source, destination, payload):
         if payload[0] == Kind.HERALD_COPIES:
@@ -301,7 +301,7 @@ def test_leader_queries_no_relay_without_a_fault():
     assert cluster.run_until_done()
     cluster.simulator.run_for(SECOND)
     assert Kind.HERALD_COPIES in kinds and kinds.isdisjoint((Kind.HERALD_QUERY, Kind.HERALD_RESPONSE))
-    assert not any(cluster.simulator.get_node(name)._heralds._copies for name in cluster.layout.list_relays())
+    assert not any(cluster.simulator.get_node(name).heralds._copies for name in cluster.layout.list_relays())
 
 
 def disable_recovery(monkeypatch):
@@ -344,6 +344,8 @@ def test_fault_explains_no_pair_whose_copy_the_leader_could_have_fetched(monkeyp
 
 
 def restart_relays(cluster):
+    """They lose their disks too, so that only the worker has its last heralds."""
+    cluster.herald_disks.clear()
     for name in cluster.layout.list_relays():
         restart_worker(cluster, name)
 
@@ -361,13 +363,25 @@ def test_fault_explains_no_pair_whose_worker_could_have_reached_a_relay(monkeypa
     assert (report.violation_counts.keys(), report.isolated_pair_count) == ({"P5"}, 0)
 
 
-def test_pair_whose_only_record_is_in_an_isolated_worker_is_dated_when_it_is_listed():
-    cluster, auditor, job = start_program()
-    restart_relays(cluster)
+def test_fault_explains_no_pair_that_restarted_relays_have_on_disk(monkeypatch):
+    disable_recovery(monkeypatch)
+    cluster, auditor, _ = start_program()
+    for name in cluster.layout.list_relays():
+        restart_worker(cluster, name)
     heal_partition = isolate_worker(cluster, WORKER)
+    cluster.simulator.run_for(2 * SECOND)
+    heal_partition()
+    report = auditor.audit_after_recovery()
+    assert (report.violation_counts.keys(), report.isolated_pair_count) == ({"P5"}, 0)
+
+
+def test_pair_whose_relays_are_down_with_its_worker_is_dated_when_it_is_listed():
+    cluster, auditor, job = start_program()
+    restarts = [crash_worker(cluster, name) for name in (WORKER, *cluster.layout.list_relays())]
     cluster.simulator.run_for(1800 * MILLISECOND)
     read_at, listed_ids = (START_UNIX_NS + cluster.time_ns) / SECOND, {pair.id for pair in cluster.read_pairs(job)}
-    heal_partition()
+    for restart in restarts:
+        restart()
     report = auditor.audit_after_recovery()
     assert min(pair.finalized_at for pair in cluster.read_pairs(job) if pair.id not in listed_ids) > read_at
     assert {(item.promise, item.cause) for item in report.violations} == {("P5", ISOLATION_CAUSE)}

@@ -91,7 +91,7 @@ def test_herald_is_dated_correctly_after_log_time_stood_still(settings):
         cluster.start_node(name)
     assert auditor.audit_after_recovery().violations == []
     traced_times = {record.pair_id: record.time_ns / SECOND for record, _ in list_heralds(cluster)}
-    revoked = [pair for pair in cluster.read_pairs(job) if pair.reason == "lease_revoked"]
+    revoked = [pair for pair in cluster.read_pairs(job) if pair.reason == "lease_revoked" and pair.id in traced_times]
     assert revoked
     assert [pair.heralded_at - traced_times[pair.id] for pair in revoked] == pytest.approx([0] * len(revoked), abs=0.01)
 

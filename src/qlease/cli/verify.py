@@ -191,7 +191,7 @@ def _finish_audit(report: "AuditReport", extra_fields: dict[str, object], as_jso
         )
         if report.isolated_pair_count:
             print(
-                f"pairs listed late or never, because an injected fault kept every record of their heralds from the "
+                f"pairs listed late, because an injected fault kept every record of their heralds from the "
                 f"shard, and whose IDs read as final in time: {report.isolated_pair_count:,}"
             )
         for finding in (*report.violations, *report.late_intervals):

@@ -43,6 +43,7 @@ class ClusterDirectory:
         self.staging_directory = self.path / "incomplete-qlease"
         self.lock_file = self.path / "supervisor.lock"
         self.nodes = self.path / "nodes"
+        self.heralds = self.path / "heralds"
         self.logs = self.path / "logs"
 
     def get_node_directory(self, node_name: str) -> Path:

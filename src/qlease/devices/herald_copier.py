@@ -30,6 +30,8 @@ _RECEIPT_MARGIN_NS: Final = 3 * MILLISECOND
 _SETTLEMENT_DELAY_NS: Final = 100 * MILLISECOND
 # No relay acknowledges a cancellation, so each timer repeats it for this long.
 _REPETITION_NS: Final = 500 * MILLISECOND
+# A relay's first write also creates its file.
+_PROBE_COUNT: Final = 2
 
 _logger = logging.getLogger(__name__)
 
@@ -70,6 +72,9 @@ class HeraldCopier:
         self._repeat_until_ns: dict[int, int] = {}
         self.latency = RoundTripEstimator()
         self._min_latency = MinimumRoundTrip()
+        # The last probe, which is a batch without copies and with a negative sequence, and the probes' round trips.
+        self._probe: _Batch | None = None
+        self._probe_times_ns: list[int] = []
         self.store = HeraldStore(host.environment, self._list_receivers, lambda: host.events.real_ns)
 
     def add_batch(self, copies: list[HeraldCopy]) -> None:
@@ -89,6 +94,15 @@ class HeraldCopier:
         index = receipt.sequence - self._batches[0].sequence if self._batches else -1
         if receipt.incarnation == self._incarnation and 0 <= index < len(self._batches):
             self._batches[index].holders.add(relay)
+        elif (probe := self._probe) is not None and receipt.sequence == probe.sequence and relay not in probe.holders:
+            probe.holders.add(relay)
+            if len(probe.holders) == count_majority(len(self._relays)):
+                self._probe_times_ns.append(self._timeline.now_ns - probe.computed_ns)
+                probe.resend_ns = 0
+
+    def estimate_storage_ns(self, relay_round_trip_ns: int) -> int:
+        """Return the time until a majority has stored a batch. Before the first one, the probes measure the disks."""
+        return self.latency.estimate_present_ns() or max(relay_round_trip_ns, self._probe_ns)
 
     def record_listed_count(self, shard: int, count: int) -> None:
         """Take `Grant.listed_herald_count`."""
@@ -116,16 +130,28 @@ class HeraldCopier:
 
         A limit that followed the median round trip would grow with the queue that those turns cause.
         """
-        limit_ns = self._compute_receipt_timeout_ns(self._min_latency.round_trip_ns)
+        limit_ns = self._compute_receipt_timeout_ns(self._min_latency.round_trip_ns or self._probe_ns)
         return bool(self._batches) and self._timeline.now_ns - self._batches[0].computed_ns > limit_ns
 
     def run_timers(self) -> None:
         self.store.advance()
         now_ns = self._timeline.now_ns
+        if not self._sequence and len(self._probe_times_ns) < _PROBE_COUNT:
+            self._send_probe()
         self._repeat_until_ns = {shard: end_ns for shard, end_ns in self._repeat_until_ns.items() if end_ns > now_ns}
         self._changed_shards.update(self._repeat_until_ns)
         if self._repeat_until_ns or (self._changed_shards and now_ns - self._sent_ns >= _SETTLEMENT_DELAY_NS):
             self._send_to_relays(HeraldBatch(self._incarnation, self._take_settled_numbers()), self._relays)
+
+    @property
+    def _probe_ns(self) -> int:
+        return min(self._probe_times_ns, default=0)
+
+    def _send_probe(self) -> None:
+        last, now_ns = self._probe, self._timeline.now_ns
+        if last is None or now_ns >= last.resend_ns:
+            self._probe = _Batch((last.sequence if last else 0) - 1, now_ns, 0, [], now_ns + self._timeout_ns)
+            self._send_to_relays(HeraldBatch(self._incarnation, {}, self._probe.sequence), self._relays)
 
     def _compute_receipt_timeout_ns(self, round_trip_ns: int) -> int:
         return 2 * round_trip_ns + self._host.pacing.tick_ns + _RECEIPT_MARGIN_NS
@@ -135,7 +161,8 @@ class HeraldCopier:
 
     def _send_batch(self, batch: _Batch) -> None:
         now_ns, deadline_ns = self._timeline.now_ns, batch.computed_ns + self._timeout_ns
-        delay_ns = max(self._compute_receipt_timeout_ns(self.latency.round_trip_ns), now_ns - batch.computed_ns)
+        usual_ns = self.latency.round_trip_ns or self._probe_ns
+        delay_ns = max(self._compute_receipt_timeout_ns(usual_ns), now_ns - batch.computed_ns)
         batch.resend_ns = min(now_ns + delay_ns, deadline_ns + 1)
         times_ns = deadline_ns + self._host.events.offset_ns, batch.last_birth_ns + self._timeout_ns - now_ns
         message = HeraldBatch(self._incarnation, self._take_settled_numbers(), batch.sequence, *times_ns, batch.copies)

@@ -446,11 +446,8 @@ class Worker:
         channels = [channel for channel in reachable if not channel.joins_controllers]
         relays_ns = [channel.peer_relay_round_trip_ns for channel in channels]
         relays_ns.append(self._relay.latency.round_trip_ns if self._processor else 0)
-        storage_ns = (
-            (self._controller.copier.latency.estimate_present_ns() or self._relay.latency.round_trip_ns)
-            if self._controller
-            else 0
-        )
+        relay_ns = self._relay.latency.round_trip_ns
+        storage_ns = self._controller.copier.estimate_storage_ns(relay_ns) if self._controller else 0
         channel_ns = max((item.latency.round_trip_ns for item in channels), default=0)
         path_ns = compute_path_ns(channel_ns, max(relays_ns), storage_ns)
         herald_count, pause_ns = self._controller.take_load() if self._controller else (0, 0)

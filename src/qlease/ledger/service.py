@@ -40,7 +40,7 @@ from qlease.protocol import ledger_api as api
 from qlease.protocol.blobs import MAX_BATCH_COST, PackedBlob
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.forwarding import Forwarder
-from qlease.protocol.herald_copies import HeraldStore, decode_response
+from qlease.protocol.herald_copies import decode_response
 from qlease.protocol.layout import Layout, get_node_index, get_role, get_worker_name
 from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutGuard, extract_shard_map, fix_layout
 from qlease.protocol.node import Environment, Kind
@@ -49,6 +49,7 @@ from qlease.protocol.sampling_filter import SamplingFilter
 from qlease.raft.service import ReplicatedService, fail_on_error
 from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.rpc.requests import Reply
+from qlease.storage.herald_log import DurableHeraldStore
 from qlease.storage.job_queue import NEVER
 from qlease.storage.replica_storage import Storage
 
@@ -135,7 +136,7 @@ class LedgerService(ReplicatedService):
         # The driver sets this. For the given time before a deadline, it then lets no message wake the process.
         self.set_coalescing: Callable[[int], None] | None = None
         self._forwarder = Forwarder(environment)
-        self._heralds = HeraldStore(environment, self._list_replicas, self._forwarder.read_network_time)
+        self.heralds = DurableHeraldStore(environment, self._list_replicas, self._forwarder.read_network_time)
         self.replica.applier.restores_off_loop = True
         self.replica.delta_state_machine = self.state
         storage.records.write_interval_ns = RECORD_WRITE_INTERVAL_NS
@@ -215,7 +216,7 @@ class LedgerService(ReplicatedService):
         if is_leader and history.fixed is None:
             self.replica.propose(encode_command(AdoptLayout(fix_layout(self.state.layout))))
         self._leases = (
-            self.lease_service_type(self.environment, self.replica, self.state, self._heralds) if is_leader else None
+            self.lease_service_type(self.environment, self.replica, self.state, self.heralds) if is_leader else None
         )
         if self.archive_leader is not None:
             self.archive_leader.runner.close()
@@ -250,7 +251,7 @@ class LedgerService(ReplicatedService):
 
     def advance(self) -> int:
         """A wake-up costs more than the messages that it brings, so a busy leader reads them at intervals."""
-        due_ns = min(self._advance_if_due(), self._heralds.advance() or NEVER)
+        due_ns = min(self._advance_if_due(), self.heralds.advance() or NEVER)
         if self.set_coalescing is None:
             return due_ns
         duration_ns = 0 if self._leases is None else self._leases.batcher.pacing.hold_ns // COALESCING_DIVISOR
@@ -281,13 +282,13 @@ class LedgerService(ReplicatedService):
         elif payload[0] == Kind.HERALD_RESPONSE:
             self._handle_herald_response(sender, payload)
         else:
-            self._heralds.handle_message(sender, payload)
+            self.heralds.handle_message(sender, payload)
 
     def _handle_herald_response(self, sender: str, payload: bytes) -> None:
         """A follower passes on the copies that their holder has sent it. It may also be a relay of another shard."""
         response, leader = decode_response(payload), self.replica.leader
         if response.shard != self.state.shard:
-            self._heralds.add_copies(response.copies, 0)
+            self.heralds.add_copies(response.copies, 0)
         elif self._leases is not None:
             self._leases.recovery.handle_response(response)
         elif sender == response.holder and leader in self.replica.peers:

@@ -1,7 +1,7 @@
 """Copies of a controller's heralds on its relays, from which a shard lists those that the controller fails to report.
 
-A controller computes each birth ahead of the clock. The pair is heralded only once a majority of the relays has stored
-its copy, so no fault of the controller or of a minority of the coordinators hides it. See journal/herald-copies.md.
+A controller computes each birth ahead of the clock. The pair is heralded only once a majority of the relays has synced
+its copy, so no crash, and no loss of a minority of the disks, hides it. See journal/herald-copies.md.
 
 A worker's incarnation numbers its heralds for each shard, from `FIRST_HERALD_NUMBER`. The shard lists each number once,
 whichever way it arrives. Sets of numbers are stored as `ranges` describes.
@@ -52,7 +52,7 @@ class HeraldCopy(msgspec.Struct, array_like=True, gc=False):
 class HeraldBatch(msgspec.Struct, array_like=True):
     """From a controller to its relays. A relay stores `copies` only before network time `deadline_ns`.
 
-    It answers with a `HeraldReceipt`. The copies are overdue after `timeout_ns`.
+    Unless `sequence` is 0, it answers with a `HeraldReceipt`. The copies are overdue after `timeout_ns`.
     `settled_numbers` has, by shard, those of `incarnation` that are listed or cancelled.
     """
 
@@ -187,9 +187,9 @@ class HeraldStore:
         send = self._environment.send
         if payload[0] == Kind.HERALD_COPIES:
             batch = decode_batch(payload)
-            if batch.copies and self._read_network_time() < batch.deadline_ns:
+            if not batch.copies or self._read_network_time() < batch.deadline_ns:
                 self.add_copies(batch.copies, batch.timeout_ns)
-                send(sender, encode_payload(Kind.HERALD_RECEIPT, HeraldReceipt(batch.incarnation, batch.sequence)))
+                self.store_batch(sender, batch, payload)
             for shard, numbers in batch.settled_numbers.items():
                 self.remove_copies(shard, batch.incarnation, numbers)
         elif payload[0] == Kind.HERALD_RESPONSE:
@@ -199,6 +199,15 @@ class HeraldStore:
                 send(sender, encode_response(response))
         elif payload[0] == Kind.HERALD_DETOUR:
             send(*_detour_decoder.decode(memoryview(payload)[1:]))
+
+    def store_batch(self, sender: str, batch: HeraldBatch, payload: bytes) -> None:
+        """Send the receipt for `batch`, whose copies are in memory. `payload` encodes it."""
+        if batch.sequence:
+            receipt = HeraldReceipt(batch.incarnation, batch.sequence)
+            self._environment.send(sender, encode_payload(Kind.HERALD_RECEIPT, receipt))
+
+    def has_copy(self, shard: int, incarnation: int, first_number: int) -> bool:
+        return (stored := self._copies.get((shard, incarnation))) is not None and first_number in stored.items
 
     def add_copies(self, copies: Iterable[HeraldCopy], timeout_ns: int) -> None:
         overdue_ns = self._environment.read_clock() + timeout_ns

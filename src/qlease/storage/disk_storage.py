@@ -3,16 +3,14 @@
 import fcntl
 import logging
 import os
-import threading
 from collections.abc import Callable
 from pathlib import Path
-from queue import SimpleQueue
 from typing import Final
 
 from qlease.model.time_units import SECOND
 from qlease.storage.encoding import CorruptionError, StorageError
 from qlease.storage.file_system import DiskFileSystem, sync_path
-from qlease.storage.job_queue import NEVER, JobQueue
+from qlease.storage.job_queue import NEVER, JobQueue, WriterThread
 from qlease.storage.records.database import DiskDatabase
 from qlease.storage.records.scrubber import Scrubber
 from qlease.storage.replica_storage import DEFAULT_LIMITS, Limits, Storage, StorageChannel, load_superblock
@@ -26,29 +24,6 @@ _WRITE_PROBE_INTERVAL_NS: Final = SECOND
 _logger = logging.getLogger(__name__)
 
 Callback = Callable[[], None]
-
-
-class _WriterThread:
-    def __init__(self, name: str, call_soon_threadsafe: Callable[[Callback], object]) -> None:
-        self._call_soon_threadsafe = call_soon_threadsafe
-        self._jobs: SimpleQueue[tuple[Callback, Callback] | None] = SimpleQueue()
-        self._thread = threading.Thread(target=self._run_jobs, name=name, daemon=True)
-        self._thread.start()
-
-    def submit(self, job: Callback, on_done: Callback) -> None:
-        self._jobs.put((job, on_done))
-
-    def stop(self) -> None:
-        self._jobs.put(None)
-        self._thread.join()
-
-    def _run_jobs(self) -> None:
-        for job, on_done in iter(self._jobs.get, None):
-            job()
-            try:
-                self._call_soon_threadsafe(on_done)
-            except RuntimeError:  # The event loop has closed.
-                return
 
 
 class DiskStorage(Storage):
@@ -71,9 +46,7 @@ class DiskStorage(Storage):
         self._write_probe_ns = NEVER
         self._database: DiskDatabase | None = None
         self._file_systems = [DiskFileSystem(self._directory), DiskFileSystem(self._directory)]
-        self._threads = [
-            _WriterThread(name, call_soon_threadsafe) for name in ("log-writer", "bulk-writer", "scrubber")
-        ]
+        self._threads = [WriterThread(name, call_soon_threadsafe) for name in ("log-writer", "bulk-writer", "scrubber")]
         try:
             sync_path(self._directory.parent)
             if not self._is_read_only:

@@ -2,8 +2,10 @@
 
 import logging
 import sqlite3
+import threading
 from collections import deque
 from collections.abc import Callable
+from queue import SimpleQueue
 from typing import Any, Final, TypeVar
 
 from qlease.model.time_units import MILLISECOND
@@ -14,8 +16,32 @@ _RETRY_INTERVAL_NS: Final = 250 * MILLISECOND
 _logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
+Callback = Callable[[], None]
 # Runs its first argument off the event loop, and then its second on the loop.
 Executor = Callable[[Callable[[], None], Callable[[], None]], None]
+
+
+class WriterThread:
+    def __init__(self, name: str, call_soon_threadsafe: Callable[[Callback], object]) -> None:
+        self._call_soon_threadsafe = call_soon_threadsafe
+        self._jobs: SimpleQueue[tuple[Callback, Callback] | None] = SimpleQueue()
+        self._thread = threading.Thread(target=self._run_jobs, name=name, daemon=True)
+        self._thread.start()
+
+    def submit(self, job: Callback, on_done: Callback) -> None:
+        self._jobs.put((job, on_done))
+
+    def stop(self) -> None:
+        self._jobs.put(None)
+        self._thread.join()
+
+    def _run_jobs(self) -> None:
+        for job, on_done in iter(self._jobs.get, None):
+            job()
+            try:
+                self._call_soon_threadsafe(on_done)
+            except RuntimeError:  # The event loop has closed.
+                return
 
 
 class JobQueue:

@@ -2,7 +2,7 @@
 
 import contextlib
 import hashlib
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
@@ -42,6 +42,7 @@ from qlease.runtime.rpc.client import RequestClient
 from qlease.runtime.worker_host import HostedWorker, WorkerHost
 from qlease.sampler.outputs import decode_job, sample_outputs
 from qlease.sampler.service.job_source import commit_outputs, fetch_job
+from qlease.storage.herald_log import DurableHeraldStore
 from qlease.storage.memory_storage import MemoryDisk, MemoryStorage
 from qlease.storage.replica_storage import DEFAULT_LIMITS, Limits
 from qlease.storage.voter_record import RECORD_BYTES, VoterRecord
@@ -154,7 +155,9 @@ class SimulatedCluster:
         self._addresses: dict[str, Address] = {}
         # The disk that each replica's next process opens.
         self.disks = {name: MemoryDisk() for group in self.groups for name in group}
-        # By replica: the time that each disk job takes beyond `sync_ns`, and when its last stalled job ends.
+        # The same for the copies of heralds, by relay.
+        self.herald_disks: defaultdict[str, MemoryDisk] = defaultdict(MemoryDisk)
+        # By replica or relay: the time that each disk job takes beyond `sync_ns`, and when its last stalled job ends.
         self.disk_delays_ns: Counter[str] = Counter()
         self._stall_ends_ns: dict[str, int] = {}
         self.storages: dict[str, MemoryStorage] = {}
@@ -165,6 +168,7 @@ class SimulatedCluster:
         self._storage_limits = storage_limits
         self._node_types = node_types or NodeTypes()
         self._disk_random = Random(f"{seed}/disk")
+        self._herald_disk_random = Random(f"{seed}/herald disk")
         self._created_users: set[str] = set()
         for name in [
             *self.disks,
@@ -365,6 +369,7 @@ class SimulatedCluster:
                 self._addresses[name] = addresses[name]
                 self._removed_names.add(name)
                 self.crash_node(name)
+                self.herald_disks.pop(name, None)
                 if name in self.disks:
                     self.disks[name] = MemoryDisk()
             if name in self._removed_names and not (addresses and addresses[name].host in self.dead_hosts):
@@ -408,6 +413,7 @@ class SimulatedCluster:
         if role == "relay":
             relay = RoutedNode(process, layout, lambda environment: types.relay(environment, layout))
             relay.maps.subscribe(relay.node.apply_map)
+            self._open_herald_log(process, relay.node.heralds)
             return relay
         if role == "scheduler":
             return create_scheduler_node(process, layout, has_real_hosts=False)
@@ -422,6 +428,8 @@ class SimulatedCluster:
         if role == "ledger":
             router = RoutedNode(process, layout, lambda environment: types.ledger(environment, layout, storage))
             router.node.follow_maps(router.maps)
+            if layout.settings.feed_forward == "ledger":
+                self._open_herald_log(process, router.node.heralds)
             router.node.archive.driver = self.object_store.build_driver(process)
             return router
         arguments = (layout, storage, hash_token("admin"))
@@ -429,6 +437,17 @@ class SimulatedCluster:
         catalog.node.map_controller.plan_repair = plan_repair if self._addresses else None
         catalog.node.map_controller.place_nodes = place_layout if self._addresses else None
         return catalog
+
+    def _open_herald_log(self, process: Process, store: DurableHeraldStore) -> None:
+        def submit_job(job: Callable[[], None], on_done: Callable[[], None]) -> None:
+            def complete_job() -> None:
+                job()
+                on_done()
+
+            delay_ns = self._herald_disk_random.randint(*self._sync_ns) + self.disk_delays_ns[process.name]
+            process.call_later(delay_ns, complete_job)
+
+        store.open_log(self.herald_disks[process.name], submit_job)
 
     def _schedule_disk_job(self, process: Process, callback: Callable[[], None]) -> None:
         times_ns = [*self._job_times_ns.get(process.name, ()), process.local_time_ns]

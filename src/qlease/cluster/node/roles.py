@@ -14,6 +14,7 @@ from qlease.cluster.group_markers import (
 )
 from qlease.cluster.identity import IdentityChecker, get_cluster_id
 from qlease.cluster.node import priorities
+from qlease.cluster.node.herald_files import open_herald_log
 from qlease.cluster.node.trace_file import TraceWriter
 from qlease.cluster.options import count_usable_cores
 from qlease.cluster.voter_records import has_voted_before, open_voter_record
@@ -61,6 +62,7 @@ def build_protocol_node(
 
         relay = RoutedNode(runner, layout, lambda environment: Relay(environment, layout))
         relay.maps.subscribe(relay.node.apply_map)
+        open_herald_log(relay.node.heralds, runner, directory)
         return relay
     has_had_data = _has_had_data(directory, config, runner.name)
     router = _build_replica(runner, config, directory)
@@ -134,6 +136,8 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
         router = RoutedNode(runner, layout, lambda environment: LedgerService(environment, layout, storage))
         router.node.follow_maps(router.maps)
         router.maps.subscribe(share_memory)
+        if layout.settings.feed_forward == "ledger":
+            open_herald_log(router.node.heralds, runner, directory)
         open_store = partial(open_object_store, directory.archive_credentials_file, not config.is_local)
         executor = build_thread_executor(runner.call_soon_threadsafe)
         driver = ArchiveDriver(open_store, executor, get_cluster_id(config), copied_us=record_location(directory))

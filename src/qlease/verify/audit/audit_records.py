@@ -14,12 +14,10 @@ from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.node.process_events import PROCESS_EVENTS_FILE
 from qlease.model.errors import InvalidInputError
 from qlease.verify.audit.evidence import Outage
-from qlease.verify.audit.injected_isolations import InjectedIsolation
 from qlease.verify.history import ClientRecord
 
 CLIENT_SUFFIX: Final = ".clients-v1.jsonl"
 OUTAGE_FILE: Final = "outages-v1.jsonl"
-ISOLATION_FILE: Final = "isolations-v3.jsonl"
 # Log time can be this far behind the wall clock that dates a node's start.
 _LOG_TIME_MARGIN_S: Final = 1.0
 # A log file spans upgrades, and releases up to 0.6.0 logged as `qlease.consensus`.
@@ -44,7 +42,7 @@ def get_audit_directory(directory: ClusterDirectory) -> Path:
     return directory.path / "audit"
 
 
-def append_records(path: Path, records: Iterable[ClientRecord | ShardOutage | InjectedIsolation]) -> None:
+def append_records(path: Path, records: Iterable[ClientRecord | ShardOutage]) -> None:
     """Append with one write, so that threads and processes can share `path`."""
     path.parent.mkdir(exist_ok=True)
     with path.open("ab", buffering=0) as file:
@@ -54,11 +52,6 @@ def append_records(path: Path, records: Iterable[ClientRecord | ShardOutage | In
 def read_client_records(directory: ClusterDirectory) -> list[ClientRecord]:
     paths = sorted(get_audit_directory(directory).glob(f"*{CLIENT_SUFFIX}"))
     return [record for path in paths for record in _read_records(path, ClientRecord)]
-
-
-def read_isolations(directory: ClusterDirectory) -> list[InjectedIsolation]:
-    path = get_audit_directory(directory) / ISOLATION_FILE
-    return _read_records(path, InjectedIsolation) if path.exists() else []
 
 
 def read_outages(

@@ -47,7 +47,6 @@ from qlease.verify.audit.audit_records import (
     read_client_records,
     read_consensus_events,
     read_first_start_time,
-    read_isolations,
     read_outages,
 )
 from qlease.verify.audit.directory_tasks import (
@@ -61,12 +60,10 @@ from qlease.verify.audit.directory_tasks import (
     split_trace_file,
 )
 from qlease.verify.audit.evidence import AuditReport, Outage, ShardContext, Violation
-from qlease.verify.audit.injected_isolations import list_pair_isolations
 from qlease.verify.audit.late_intervals import build_late_intervals
 from qlease.verify.audit.link_checks import check_stored_window
 from qlease.verify.audit.replica_checks import check_program_presence, read_replica
 from qlease.verify.audit.replica_reader import ReplicaExport
-from qlease.verify.audit.trace_checks import get_program_id
 from qlease.verify.audit.trace_gaps import TraceExtent, list_trace_gaps, list_untraced_periods
 from qlease.verify.history import ClientRecord
 from qlease.verify.parallel import open_executor
@@ -173,7 +170,6 @@ class _Auditor:
             has_node_stopped(cluster.directory, name) for name in self._layout.list_workers()
         )
         # By program and pair.
-        self._isolations: defaultdict[str, dict[str, list[Outage]]] = defaultdict(dict)
 
     def run(self, shards: Sequence[int], has_complete_traces: bool) -> AuditReport:
         for record in read_client_records(self._cluster.directory):
@@ -289,14 +285,6 @@ class _Auditor:
                 self._trace_sources[program_id].append(source)
                 if times_ns is not None:
                     extend_range(extent.times_ns, self._get_shard(program_id), times_ns)
-        self._find_isolations(sources)
-
-    def _find_isolations(self, sources: list[TraceSource]) -> None:
-        if faults := read_isolations(self._cluster.directory):
-            list_isolations = partial(list_pair_isolations, faults=faults, layout=self._layout)
-            for isolations in self._executor.map(list_isolations, [source.path for source in sources]):
-                for pair_id, periods in isolations.items():
-                    self._isolations[get_program_id(pair_id)].setdefault(pair_id, []).extend(periods)
 
     def _check_majority(self, subject: str, replicas: Sequence[str], readable_count: int) -> int:
         """Report a group without a readable majority, and return its expected number of replicas."""
@@ -361,12 +349,7 @@ class _Auditor:
             return sorted({time for times in self._executor.map(read_commit_times, tasks) for time in times})
 
         outages = [*self._outages, *read_outages(self._cluster.directory, shard, replicas, list_commit_times)]
-        return [
-            task._replace(
-                context=context._replace(outages=outages, list_isolations=self._isolations[task.program_id].get)
-            )
-            for task in tasks
-        ]
+        return [task._replace(context=context._replace(outages=outages)) for task in tasks]
 
     def _check_archive(self, shard: int, newest: ReplicaExport) -> None:
         """The replicas share the archive, so its damage is reported once, and as none of theirs."""

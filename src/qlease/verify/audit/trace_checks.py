@@ -1,6 +1,5 @@
 """Compares one program's ledger entries with what the devices recorded themselves."""
 
-import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import product
@@ -14,7 +13,7 @@ from qlease.verify.audit.clock_bounds import ClockBounds
 from qlease.verify.audit.declared_time import compute_measurement_ns, get_declared_ns, list_timing_problems
 from qlease.verify.audit.evidence import DeviceEvent, ShardContext, StoredProgram, TraceGap, Violation
 from qlease.verify.audit.generation_checks import list_order_problems, list_round_problems
-from qlease.verify.audit.pair_checks import extend_deadline, find_listing_fault, get_epoch, get_finalization_limit_s
+from qlease.verify.audit.pair_checks import extend_deadline, get_epoch, get_finalization_limit_s
 from qlease.verify.audit.purification_checks import list_hop_pairs
 
 
@@ -179,9 +178,8 @@ class TraceChecker:
         if event.may_be_unreported and not (is_due or context.has_stopped):
             self.unreported_count += 1
             return
-        cause = find_listing_fault(self._program, pair_id, heralded_at, math.inf, context)
         action = f"processor {device} measured" if isinstance(device, int) else f"link {device} heralded"
-        yield Violation("P5", f"pair {pair_id}", f"{action} it, but the ledger never listed it", cause)
+        yield Violation("P5", f"pair {pair_id}", f"{action} it, but the ledger never listed it")
 
     def _check_uses(self) -> Iterator[Violation]:
         """Check every use, whether or not it led to a result."""

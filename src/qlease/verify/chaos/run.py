@@ -22,7 +22,6 @@ from qlease.protocol.layout import get_coordinator, get_node_index, get_role
 from qlease.protocol.ledger_api import GetShardStatus, ShardStatus
 from qlease.verify.audit.audit_records import (
     CLIENT_SUFFIX,
-    ISOLATION_FILE,
     OUTAGE_FILE,
     ShardOutage,
     append_records,
@@ -31,7 +30,6 @@ from qlease.verify.audit.audit_records import (
 )
 from qlease.verify.audit.directory_audit import REPORT_DELAY_NS, audit_cluster
 from qlease.verify.audit.evidence import AuditReport, Violation
-from qlease.verify.audit.injected_isolations import InjectedIsolation
 from qlease.verify.chaos.clients import LoadProcess, LoadShare
 from qlease.verify.chaos.process_faults import FaultyProcesses
 from qlease.workloads.workload import Workload
@@ -133,7 +131,7 @@ class _ChaosRun:
                     self._cluster.data_directory, running_nodes=self._processes.names, has_complete_traces=True
                 )
             )
-        return ChaosReport(faults, self._report.omit_explained_violations())
+        return ChaosReport(faults, self._report)
 
     def _split_load(self, share_count: int) -> list[LoadShare]:
         cluster, jobs = self._cluster, self._workload.jobs
@@ -175,15 +173,11 @@ class _ChaosRun:
         old_offsets = self._read_log_offsets() if kind == RESTART_FAULT else {}
         injected_ns, injected_at = time.monotonic_ns(), time.time()
         with self._processes.faults["kill" if kind == RESTART_FAULT else kind](names):
-            active_ns = time.monotonic_ns()
             time.sleep(duration_s)
         ended_ns = time.monotonic_ns()
         self._wait_for_recovery()
         if kind == RESTART_FAULT:
             self._record_restart(injected_at, old_offsets)
-            # The relays' copies end with the workers.
-            records = [InjectedIsolation(shard, active_ns, injected_at + item) for shard, item in old_offsets.items()]
-            append_records(self._audit_directory / ISOLATION_FILE, records)
         at_s, recovery_s = injected_ns / SECOND - self._start_time, time.monotonic() - ended_ns / SECOND
         return FaultRecord(at_s, kind, target, names, duration_s, recovery_s)
 

@@ -1,11 +1,11 @@
 """Finds the periods in which injected faults kept every record of one simulated herald from its shard.
 
 A record is in the worker that computed the herald, and in each process to which the network delivered a copy.
+Once a processor has seen the herald, every majority of its relays has a record too, even after their restarts.
 Only the faults and those deliveries count, and never what the shard did to fetch a record.
 """
 
 import itertools
-import math
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import Final, NamedTuple
@@ -15,6 +15,7 @@ import msgspec
 from qlease.protocol.herald_copies import decode_batch
 from qlease.protocol.layout import get_node_index
 from qlease.protocol.node import Kind, encode_generation
+from qlease.protocol.quorum import is_majority
 from qlease.protocol.relay_choice import list_candidates
 from qlease.protocol.report_codec import ROW, read_herald
 from qlease.protocol.reports import Grant, HeraldReport, RunPlan, format_pair_id
@@ -65,14 +66,13 @@ class IsolationMonitor:
         if not (holders := self._holders[pair_id]):
             return []
         first_ns = min(holder.start_ns for holder in holders)
-        isolations = [
+        return [
             Outage(previous.time, sample.time)
             for previous, sample in itertools.pairwise(samples)
-            if sample.time_ns > first_ns and not any(_has_path(holder, sample, replicas) for holder in holders)
+            if sample.time_ns > first_ns
+            and not any(_has_path(holder, sample, replicas) for holder in holders)
+            and not any(_has_relay_majority(holder.relays, sample, replicas) for holder in holders)
         ]
-        if not any(holder.process.is_alive and holder.end_ns == NEVER for holder in holders):
-            isolations.append(Outage(samples[-1].time, math.inf))
-        return isolations
 
     def _record_delivery(self, process: Process, payload: bytes) -> None:
         if payload[0] == Kind.ENVELOPE:
@@ -101,6 +101,11 @@ class IsolationMonitor:
 def _decode_heralds(payload: bytes) -> Iterator[HeraldReport]:
     if payload[0] == Kind.HERALD_COPIES:
         yield from (read_herald(row) for copy in decode_batch(payload).copies for row in ROW.iter_unpack(copy.rows))
+
+
+def _has_relay_majority(relays: tuple[str, ...], sample: FaultSample, replicas: list[str]) -> bool:
+    processes = (process for process in sample.running_processes if process.name in relays)
+    return is_majority([item.name for item in processes if _has_path(_Holder(item, 0), sample, replicas)], relays)
 
 
 def _has_path(holder: _Holder, sample: FaultSample, replicas: list[str]) -> bool:

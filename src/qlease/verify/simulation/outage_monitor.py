@@ -11,6 +11,8 @@ from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.isolation_monitor import FaultSample
 
 INTERVAL_NS: Final = 10 * MILLISECOND
+# The estimates of log time of two leaders differ by less than this, unless one comes from a wall clock.
+MIN_STEP_NS: Final = 500 * MILLISECOND
 
 
 class OutageMonitor:
@@ -25,7 +27,7 @@ class OutageMonitor:
         self._shard = shard
         self._outages: list[Outage] = []
         self.samples: list[FaultSample] = []
-        self._log_offset_ns = 0
+        self._log_offset_ns, self._has_log_offset = 0, False
         self._open_start: float | None = None
         self._last_unavailable_ns = 0
         self._sample_availability()
@@ -64,7 +66,12 @@ class OutageMonitor:
         leader = self._cluster.find_leader(self._replicas)
         if leader is None or (process := self._simulator.hosts[leader].process) is None:
             return False
-        self._log_offset_ns = self._simulator.get_node(leader).replica.clock.read_time() - process.local_time_ns
+        offset_ns = self._simulator.get_node(leader).replica.clock.read_time() - process.local_time_ns
+        if self._open_start is None and self._has_log_offset and offset_ns - self._log_offset_ns > MIN_STEP_NS:
+            # Every replica has restarted between two samples, and log time has stepped to their wall clocks.
+            start_ns = self._simulator.time_ns - INTERVAL_NS + self._log_offset_ns
+            self._outages.append(Outage(start_ns / SECOND, (start_ns + offset_ns - self._log_offset_ns) / SECOND))
+        self._log_offset_ns, self._has_log_offset = offset_ns, True
         return True
 
 
