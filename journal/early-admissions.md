@@ -53,6 +53,9 @@ The log decides five things about an admission, and none concerns such a program
 A scheduler that fails loses the records of its last 0.1 to 0.2 s. Those programs run anyway, and the leader adopts one only once its placement is 3 s old, so they normally finish without a rollback.
 Until then the successor does not count their data qubits, which no device models. A quota that is set within that time does not count them either.
 
+Real processes on 4 cores, with 3 coordinators, 1 shard, fsync on and `time_scale` 1, took 25 small programs/s. Their submissions had a median of 33 ms, and of 57 ms when sent as retries, which are not early and also look up their key.
+Through a kill and a pause of the scheduler and a kill of the catalog's leader, all 1,069 completed without a rollback or an adoption. The seeds from 7,000,000,000 admit programs early during faults; 136 of them showed no violation.
+
 ## Overload
 
 A refusal costs a scheduler two frames, which is a seventh of an admission. At four times its capacity, refusals alone would take 40% of its core. Three more things made it worse.
@@ -72,3 +75,10 @@ Fair queueing lets new users overtake a heavier one without end, and some reques
 
 A gateway's compilers had the same two faults. They refused no user with nothing waiting, so many users built a backlog of up to a minute.
 Both queues now share `StandingBacklog`, which replaces the scheduler's own timer. My first rule measured one round of the waiting users, and missed a load of 1.5, where the backlog forms among those who submit repeatedly.
+A real gateway that shared its core with three busy loops accepted 33.9 of 55 programs/s and 33.4 of 190, none after more than 3.2 s. Five seconds after the overload, submissions took under 0.1 s.
+
+## What is left
+
+- At 1,500 programs/s, twice the rate of `--scale 0.75`, the modelled schedulers are saturated and complete 1,328. Their profile is flat, and the search for processors and routes is a third of it.
+- Compiling a small program takes about 22 ms on those hosts, and sampling it about 14. Both profiles are flat too. Sampling also contains one commit, and the delivery of the counts another, so together they cannot reach 30 ms there.
+- After shards are added, a submission with a key still asks its ID's former owners. Skipping them safely needs a key that proves it was made after the seal, or a filter of all IDs that an owner has kept. Both are new protocols, and I built neither.
