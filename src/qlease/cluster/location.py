@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import hashlib
+import logging
 import os
 import time
 from pathlib import Path
@@ -10,12 +11,14 @@ from typing import Final
 
 import msgspec
 
-from qlease.cluster.directory import ClusterDirectory, tolerate_full_disk, write_file_atomically
+from qlease.cluster.directory import ClusterDirectory, write_file_atomically
 
 MACHINE_ID_FILE = Path("/etc/machine-id")
 NETWORK_DEVICE_DIRECTORY = Path("/sys/class/net")
 # The `addr_assign_type` of an address that belongs to the hardware or to the virtual machine.
 _PERMANENT_ADDRESS: Final = "0"
+
+_logger = logging.getLogger(__name__)
 
 
 class _Location(msgspec.Struct, frozen=True):
@@ -52,9 +55,11 @@ def record_location(directory: ClusterDirectory) -> int:
         except (OSError, msgspec.DecodeError):
             copied_us = now_us
         content = msgspec.json.encode(msgspec.structs.replace(location, copied_us=copied_us))
-        # Without the lock, another shard may be writing it.
-        with contextlib.suppress(FileExistsError, FileNotFoundError), tolerate_full_disk(directory.location_file):
+        try:
             write_file_atomically(directory.location_file, content)
+        except OSError as error:
+            # A shard must start on a full disk. A copy that cannot record its location only becomes one again.
+            _logger.warning("cannot write %s: %s", directory.location_file, error.strerror)
     return copied_us
 
 

@@ -12,11 +12,10 @@ from qlease.ledger.archive.uploads import StoreAccess
 from qlease.ledger.leader.deletion import ProgramDeleter
 from qlease.ledger.state.commands import Evict, encode_command
 from qlease.ledger.state.machine import LedgerState
-from qlease.model.errors import QleaseError
 
 
 class EarlierDeletions:
-    """Reads each store once in a term, and again after a take-over.
+    """Reads the present store once in a term, and again after a take-over.
 
     `pending_ids` are the deleted programs that the shard still has. One that runs is deleted once it has finished.
     """
@@ -31,17 +30,11 @@ class EarlierDeletions:
         self._read_counts: dict[str, int] = {}
 
     async def delete_programs(self) -> float:
-        """Return the seconds until the next step. A store that fails does not keep the others from being read."""
-        errors = []
-        for url in sorted(filter(None, {*self._ownership.lineage.urls, self._state.record.archive_policy.url})):
-            try:
-                await self.read_store(url)
-            except QleaseError as error:
-                errors.append(error)
+        """Return the seconds until the next step."""
+        if (url := self._state.record.archive_policy.url) is not None:
+            await self.read_store(url)
         for program_id in sorted(self.pending_ids):
             await self._delete_program(program_id)
-        if errors:
-            raise errors[0]
         return IDLE_S
 
     async def read_store(self, url: str) -> None:
