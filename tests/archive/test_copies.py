@@ -326,6 +326,19 @@ def test_deletion_holds_for_a_program_that_was_archived_after_the_backup(cluster
     assert harness.list_ids(cluster) == [kept.id] and not is_in_store(cluster, deleted)
 
 
+def test_deletion_holds_through_a_second_restore_of_a_backup_without_bundles(cluster):
+    harness.set_archive(cluster, after_s=3600)
+    (job,) = close_programs(cluster, ["researcher"])
+    cluster.simulator.run_for(2 * SECOND)
+    first, second = (harness.back_up_shard(cluster, history_id) for history_id in (98, 99))
+    run_from_disks(cluster, first, 2)
+    harness.take_over(cluster)
+    archive_programs(cluster)
+    delete_program(cluster, job)
+    run_from_disks(cluster, second, 2)
+    assert_is_deleted(cluster, job)
+
+
 def test_deletion_leaves_a_later_program_with_the_same_id(cluster):
     archive_new_programs(cluster, ["researcher"])
     backup = harness.back_up_shard(cluster)

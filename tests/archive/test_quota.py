@@ -15,7 +15,6 @@ from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.gateway import SimulatedGateway
 from tests.archive import harness
 from tests.cluster.harness import CIRCUIT
-from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed
 
 MIB = 1 << 20
@@ -113,7 +112,6 @@ def test_reservation_counts_once_whatever_the_order_of_its_requests():
     assert reservations.reserve_bytes("alice", b"fourth", 1, 100) == OtherReservations(0, 0)
 
 
-@expect_failure("a gateway counts nothing for a shard that it has never reached", "assert job.status is None")
 def test_quota_holds_at_a_gateway_that_has_started_while_a_shard_is_down(cluster):
     jobs = run_programs(cluster, 2, 1900, interval_ns=5 * SECOND)
     assert [job.status is None for job in jobs] == [False, True]
@@ -125,8 +123,7 @@ def test_quota_holds_at_a_gateway_that_has_started_while_a_shard_is_down(cluster
     source = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[500]; creg c[500]; h q; measure q -> c;'
     jobs = [cluster.submit(Submission(source, shots=1900, ideal=True)) for _ in range(6)]
     cluster.simulator.run_for(20 * SECOND)
-    for job in jobs:
-        assert job.status is None
+    assert all(job.status is None for job in jobs)
 
 
 def test_estimate_covers_the_pairs_that_a_cutoff_discards():

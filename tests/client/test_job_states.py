@@ -8,6 +8,7 @@ from qiskit import QuantumCircuit
 from qiskit.circuit import Parameter
 
 import qlease
+from qlease.model.errors import OverloadedError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from tests.gateway.harness import wait_until
 
@@ -122,3 +123,20 @@ def test_circuit_that_no_longer_fits_the_deadline_of_its_call_is_refused(small_c
     with pytest.raises(qlease.ProgramRefusedError) as caught:
         backend.run([circuit] * 5, shots=1, partition=[0, 1], noise={"t2_ms": 100}, deadline_s=4)
     assert "run in sequence" in caught.value.__notes__[0]
+
+
+def test_each_retry_of_a_circuit_in_sequence_has_the_time_that_remains(small_cluster, monkeypatch):
+    def refuse_second_circuit(path, submission, status_type, admission, key):
+        deadlines_s.append(submission.deadline_s)
+        while len(deadlines_s) > 1:
+            if not admission.wait_for_retry(error := OverloadedError("link: busy", 0.2, "link")):
+                raise error
+            deadlines_s.append(submission.deadline_s)
+        return post_submission(path, submission, status_type, admission, key)
+
+    deadlines_s, post_submission = [], small_cluster._post_submission
+    monkeypatch.setattr(small_cluster, "_post_submission", refuse_second_circuit)
+    backend, circuit = qlease.QleaseBackend(small_cluster), build_delayed_circuit().assign_parameters([10])
+    with pytest.raises(OverloadedError):
+        backend.run([circuit] * 2, shots=1, noise={"t2_ms": 100}, deadline_s=3, admission_timeout_s=8)
+    assert len(deadlines_s) > 2 and deadlines_s == sorted(set(deadlines_s), reverse=True)

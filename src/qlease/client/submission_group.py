@@ -12,7 +12,7 @@ from qlease.client.background import start_background_call
 from qlease.client.client import Client
 from qlease.client.handles import BatchHandle, ProgramHandle, Runner
 from qlease.client.http.failover import AdmissionBackoff
-from qlease.model.errors import ProgramRefusedError, QleaseError, UnavailableError
+from qlease.model.errors import OverloadedError, ProgramRefusedError, QleaseError, UnavailableError
 from qlease.model.program import Submission
 
 _MAX_CONCURRENT_REQUESTS = 8
@@ -86,17 +86,12 @@ class SubmissionGroup:
         for submission in submissions:
             if handles:
                 handles[-1].result()
-            reduced = self._reduce_deadline(submission)
-            try:
-                handles += self.submit_all(runner, [reduced], admission_timeout_s)
-            except ProgramRefusedError as error:
-                if reduced.deadline_s != submission.deadline_s:
-                    error.add_note(
-                        "these circuits run in sequence, because they would change each other's noise, and only "
-                        f"{reduced.deadline_s:.3g} s of deadline_s={submission.deadline_s:g} remained; raise "
-                        "`deadline_s`, or set `executions` to run them side by side"
-                    )
-                raise
+            if submission.deadline_s is None or self._first_accepted_s is None:
+                handles += self.submit_all(runner, [submission], admission_timeout_s)
+            else:
+                handles += self._submit_before(
+                    runner, submission, self._first_accepted_s + submission.deadline_s, admission_timeout_s
+                )
         return handles
 
     def abort(self) -> list[str]:
@@ -108,11 +103,23 @@ class SubmissionGroup:
             pass
         return list(self._failures)
 
-    def _reduce_deadline(self, submission: Submission) -> Submission:
-        if submission.deadline_s is None or self._first_accepted_s is None:
-            return submission
-        remaining_s = submission.deadline_s - (time.monotonic() - self._first_accepted_s)
-        return msgspec.structs.replace(submission, deadline_s=max(remaining_s, _EXPIRED_DEADLINE_S))
+    def _submit_before(
+        self, runner: Runner, submission: Submission, deadline: float, admission_timeout_s: float
+    ) -> list[ProgramHandle | BatchHandle]:
+        """Send each attempt with the time that remains until `deadline`, which is monotonic time."""
+        backoff = AdmissionBackoff(min(admission_timeout_s, deadline - time.monotonic()), self._stop_event)
+        while True:
+            remaining_s = max(deadline - time.monotonic(), _EXPIRED_DEADLINE_S)
+            try:
+                return self.submit_all(runner, [msgspec.structs.replace(submission, deadline_s=remaining_s)], 0)
+            except ProgramRefusedError as error:
+                if not (isinstance(error, OverloadedError) and backoff.wait_for_retry(error)):
+                    error.add_note(
+                        "these circuits run in sequence, because they would change each other's noise, and only "
+                        f"{remaining_s:.3g} s of deadline_s={submission.deadline_s:g} remained; raise `deadline_s`, "
+                        "or set `executions` to run them side by side"
+                    )
+                    raise
 
     def _submit_one(
         self, runner: Runner, submission: Submission, admission_timeout_s: float

@@ -5,9 +5,9 @@ import contextlib
 import math
 import secrets
 from collections.abc import AsyncIterator, Sequence
-from itertools import starmap
+from functools import partial
 from types import NoneType
-from typing import Final, cast
+from typing import Final
 
 from qlease.compiler.payload import CompileResponse
 from qlease.gateway.backend import Backend, mark_exception_retrieved
@@ -21,7 +21,7 @@ from qlease.protocol.storage_usage import StorageUsage, estimate_stored_bytes
 from qlease.protocol.versions import RELEASE_0_8_VERSION
 
 SAMPLE_AGE_S: Final = 1.0
-# A shard that takes longer counts with its last answer.
+# Without the answer of every shard within this time, a user with a quota is refused.
 SHARD_TIMEOUT_S: Final = 1.0
 
 Usages = dict[str, StorageUsage]
@@ -33,7 +33,6 @@ class StorageQuotas:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
         self._sample = SharedFetch(self._fetch_sample, SAMPLE_AGE_S)
-        self._last_usages: dict[int, Usages] = {}
         # A catalog of protocol version 9 has no reservations, so a gateway knows only its own.
         self._own_reservations = StorageReservations(-math.inf)
         self._releases: set[asyncio.Task[None]] = set()
@@ -62,7 +61,7 @@ class StorageQuotas:
                 or loop.time() - sampled_at > RECENT_WINDOW_S
                 or factor * (others.pending_bytes + others.recent_bytes + new_bytes) > free_bytes
             ):
-                usage = (await self.fetch_usages(name, allows_stale=True)).get(name, StorageUsage())
+                usage = (await self._fetch_for_submission(name)).get(name, StorageUsage())
                 _check_quota(user, usage.stored_bytes, usage.reserved_bytes + others.pending_bytes, new_bytes)
             stored_bytes = new_bytes
             yield
@@ -72,31 +71,28 @@ class StorageQuotas:
             else:
                 self._own_reservations.release_bytes(name, request.reservation_id, stored_bytes, loop.time())
 
-    async def fetch_usages(self, user: str | None, allows_stale: bool = False) -> Usages:
+    async def fetch_usages(self, user: str | None, timeout_s: float | None = None) -> Usages:
         """Return the usage of `user`, or of all users. One who has stored nothing may be missing."""
-
-        async def fetch_shard_usages(shard: int, replicas: list[str]) -> Usages:
-            if not allows_stale:
-                return cast(Usages, await self._backend.call(replicas, GetStorageUsage(user), Usages))
-            with contextlib.suppress(UnavailableError):
-                usages: Usages = await self._backend.client.call(
-                    replicas, GetStorageUsage(user), Usages, SHARD_TIMEOUT_S
-                )
-                if user is None:
-                    self._last_usages[shard] = usages
-                return usages
-            return self._last_usages.get(shard, {})
-
+        call = self._backend.call if timeout_s is None else partial(self._backend.client.call, timeout_s=timeout_s)
         totals: Usages = {}
-        for usages in await asyncio.gather(*starmap(fetch_shard_usages, enumerate(self._backend.shard_replicas))):
+        for usages in await asyncio.gather(
+            *(call(replicas, GetStorageUsage(user), Usages) for replicas in self._backend.shard_replicas)
+        ):
             for name, usage in usages.items():
                 total = totals.setdefault(name, StorageUsage())
                 total.stored_bytes += usage.stored_bytes
                 total.reserved_bytes += usage.reserved_bytes
         return totals
 
+    async def _fetch_for_submission(self, user: str | None) -> Usages:
+        try:
+            return await self.fetch_usages(user, SHARD_TIMEOUT_S)
+        except UnavailableError as error:
+            message = f"quota: max_stored_mib needs the usage in every shard, and {error.message}"
+            raise OverloadedError(message, 1.0, "quota") from None
+
     async def _fetch_sample(self) -> tuple[float, Usages]:
-        return asyncio.get_running_loop().time(), await self.fetch_usages(None, allows_stale=True)
+        return asyncio.get_running_loop().time(), await self._fetch_for_submission(None)
 
     def _start_release(self, request: ReleaseStorage) -> None:
         self._releases.add(task := asyncio.create_task(self._backend.call_catalog(request, NoneType)))

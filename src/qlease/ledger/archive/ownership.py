@@ -103,9 +103,14 @@ class Ownership:
 
         return await self._access.call_store(url, check_and_run)
 
-    async def take_over(self) -> None:
-        """Claim all that the shard's rows point to. A store that fails does not keep the others from being claimed."""
+    async def take_over(self, present_url: str | None) -> None:
+        """Claim all that the shard's rows point to. A store that fails does not keep the others from being claimed.
+
+        An earlier instance gets a claim even without a bundle, by which another copy of it finds this one's deletions.
+        """
         origins = set(self.lineage.foreign_origins)
+        if present_url is not None:
+            origins.update(Origin(present_url, item) for item in self.lineage.instance_ids if item != self.instance.id)
         origins.update(Origin(url, get_creator(prefix)) for url, prefix in self._rows.list_job_prefixes())
         async for bundle in self._iterate_bundles():
             origins.add(Origin(bundle.url, get_creator(bundle.prefix)))

@@ -184,7 +184,7 @@ class ArchiveLeader:
 
         async def claim_bundles() -> None:
             try:
-                await self._ownership.take_over()
+                await self._ownership.take_over(self._state.record.archive_policy.url)
             except QleaseError as error:
                 raise ConflictError(f"the take-over is incomplete, because {error.message}") from None
 
