@@ -22,7 +22,9 @@ Its marker is under the prefix of a bundle that the backup does not know. A dele
 and deletes the programs that it has with the same ID and submission time. One that the backup has unfinished is deleted when it ends.
 
 - Wrong guess: the ID alone. A restored cluster may accept the same key again, and the next leader would have deleted that new program.
+- A tester restored one backup twice, and the second restore missed the deletions of the first. Its take-over had stored no claim, because the backup had no bundle. A take-over now claims every ancestor.
+- Rejected: writing each deletion to the former URLs too. A store that has been shut down would then block every deletion.
 - Rejected: reading the manifests of all later bundles. They also have the tombstones of retention and of programs that were never archived, and recovering those is what a backup is for.
 - Cost: one more write for each deletion of an archived program, and one listing for each ancestor after an election of a restored shard.
-- Open: the program is readable until that listing has answered. A backup from before the first `archive set` names no ancestor, and 0.7.0 stored no such object.
-- Tests: `test_deletion_holds_for_a_program_that_was_archived_after_the_backup` and the two after it.
+- Open: the program is readable until that listing has answered. A backup from before the first `archive set` names no ancestor, one from before a change of the URL needs that `archive set` again, and 0.7.0 stored no such object.
+- Tests: `test_deletion_holds_for_a_program_that_was_archived_after_the_backup` and the three after it.

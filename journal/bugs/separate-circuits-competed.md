@@ -16,5 +16,6 @@
 A job that may have to repeat its circuits starts that in the background, because the deadline also runs while nobody asks for the result.
 
 - Rejected: the whole `deadline_s` for each circuit, with which a call could take that many times as long. One batch is admitted as a whole, but has the limits above, and none that spans regions may have a deadline.
+- A tester found that the first version retried a 429 with the same remainder, so a call with `deadline_s` = 6 returned after 19 s. Each attempt now has its own, and the retries end at the deadline.
 - Cost: a later circuit can be refused after earlier ones have run. The error has a note with the time that remained.
 - Tests: the cases `with a deadline` of the tests above, `test_circuits_in_sequence_share_the_deadline_of_their_call` and `test_circuit_that_no_longer_fits_the_deadline_of_its_call_is_refused`.

@@ -9,6 +9,8 @@
 **Fix.** A gateway reserves a submission's bytes in the memory of the catalog's leader, and releases them after the creation. The answer has the earlier reservations and those of the last 3 s, which no sample of the shards may show yet.
 The compiler adds 12 bytes for each pair that the route model expects to be discarded. Such a pair took 2.3 to 4.7 bytes in the simulator, and four chains discarded 1.6 times the model's number.
 
+A shard that did not answer counted with its last answer. A tester showed that this can be of any age, and stored 1.6 MiB under a quota of 1. Such a submission now gets 429.
+
 | Rejected | Flaw |
 |---|---|
 | A share of the free bytes for each gateway, as before | One that asks the shards can take all of it while the others use their shares |
@@ -16,7 +18,8 @@ The compiler adds 12 bytes for each pair that the route model expects to be disc
 | Read every shard after the admission | One request for each shard in every submission |
 
 **Cost.** For users with `max_stored_mib` only: one round trip to the catalog's leader without a commit, and one message afterwards. A circuit with a cutoff or a minimum fidelity is planned once in the compiler.
+Those users cannot submit while any shard is down.
 
-**Open.** A new leader lacks the reservations that are under way. A gateway that started while a shard was down counts nothing for it. A program that discards far more pairs under load than on an idle testbed is not cut off, because it was accepted.
+**Open.** A new leader lacks the reservations that are under way. A program that discards far more pairs under load than on an idle testbed is not cut off, because it was accepted.
 
 **Tests.** `test_simultaneous_submissions_at_two_gateways_stay_within_the_quota` and `test_estimate_covers_the_pairs_that_a_cutoff_discards` in `tests/archive/test_quota.py`.

@@ -8,13 +8,14 @@ from qlease.model.errors import OverloadedError
 from qlease.model.program import Submission
 from qlease.model.time_units import SECOND
 from qlease.protocol import ledger_api as api
-from qlease.protocol.catalog_api import UpdateUser, User
+from qlease.protocol.catalog_api import ReserveStorage, UpdateUser, User
 from qlease.protocol.storage_reservations import OtherReservations, StorageReservations
 from qlease.protocol.storage_usage import PROGRAM_ROW_BYTES, StorageUsage, estimate_disk_bytes
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.gateway import SimulatedGateway
 from tests.archive import harness
 from tests.cluster.harness import CIRCUIT
+from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed
 
 MIB = 1 << 20
@@ -134,3 +135,12 @@ def test_estimate_covers_the_pairs_that_a_cutoff_discards():
     cluster.simulator.run_for(3 * SECOND)
     estimated_bytes = estimate_disk_bytes([job.program.demand]) + 4 * PROGRAM_ROW_BYTES
     assert sum_usage(cluster) <= estimated_bytes
+
+
+@expect_failure("only the memory of the catalog's leader has the reservations", "assert others.pending_bytes")
+def test_reservation_outlasts_an_election(cluster):
+    cluster.call(catalog := cluster.groups[0], ReserveStorage("researcher", b"first", MIB), OtherReservations)
+    cluster.crash_node(catalog[0])
+    cluster.start_node(catalog[0])
+    others = cluster.call(catalog, ReserveStorage("researcher", b"second", MIB), OtherReservations)
+    assert others.pending_bytes == MIB

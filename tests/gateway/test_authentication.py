@@ -15,6 +15,7 @@ from qlease.protocol.catalog_api import GetCredentials, ListUnreachableShards, U
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import GetMinCredentialVersions, ListPrograms
 from qlease.protocol.tokens import hash_token
+from tests.expected_failures import expect_failure
 from tests.gateway.fakes import FakeCluster
 
 
@@ -215,5 +216,17 @@ def test_submission_gets_its_lists_without_waiting_while_the_next_ones_are_fetch
         # A coroutine that returns from its first step has not waited.
         with pytest.raises(StopIteration):
             health.is_shard_unreachable(0).send(None)
+
+    asyncio.run(run_scenario(TokenCache()))
+
+
+@expect_failure("a shard that lacks an unacknowledged revocation vouches for the token", "isinstance(outcome")
+def test_revocation_that_got_503_applies_at_a_gateway_without_the_catalog():
+    async def run_scenario(cache):
+        await cache.authenticate_alice()
+        cache.cluster.fail_requests(GetCredentials, UnavailableError("no route"))
+        cache.cluster.token_hashes["alice"] = None
+        (outcome,) = await asyncio.gather(cache.authenticate_alice(2), return_exceptions=True)
+        assert isinstance(outcome, AuthenticationError | UnavailableError)
 
     asyncio.run(run_scenario(TokenCache()))
