@@ -1,7 +1,7 @@
 """Measures the shards under `service` in the simulator, with a one-core host for each node.
 
 It prints the parts of a small program's wait that the shards cause, the leaders' messages and entries, and the CPU
-time of the simulating machine for each role. With `--fail-leader` it also cuts the power of one shard's leader.
+time of the simulating machine for each role. With `--fail-leader` it also cuts the power of the shards' leaders.
 """
 
 import argparse
@@ -135,28 +135,30 @@ def print_waits(cluster, arrivals_ns, start_ns, end_ns):
 
 
 def measure_failover(cluster):
-    """Print for how long each live run of shard 0 commits nothing after its leader loses power."""
-    group, simulator = cluster.groups[1], cluster.simulator
-    leader, start_ns, gaps_ms = cluster.find_leader(group), cluster.time_ns, {}
-    programs = simulator.get_node(leader).state.live_runs.values()
-    counts = {
-        item.record.program_id: (item.record.progress.committed_count, item.record.rollback_count) for item in programs
-    }
-    active_ids = {item.record.program_id for item in programs if item.record.progress.committed_count}
-    cluster.crash_node(leader)
-    elected_ns, rollback_count = None, 0
-    while cluster.time_ns < start_ns + 2 * SECOND:
+    """Cut the power of every shard's leader, and print for how long the runs that had results commit no more."""
+    simulator, start_ns, first_records = cluster.simulator, cluster.time_ns, {}
+    for leader in list(map(cluster.find_leader, cluster.groups[1:])):
+        state = simulator.get_node(leader).state
+        for record in (program.record for program in state.live_runs.values()):
+            if record.progress_us > max(state.record.time_us - 200_000, record.runs[record.run].started_us):
+                first_records[record.program_id] = record.rollback_count
+        cluster.crash_node(leader)
+    elections_ms, gaps_ms, rollback_counts, term_starts_us = {}, {}, {}, {}
+    while cluster.time_ns < start_ns + 3 * SECOND // 2:
         simulator.run_for(SAMPLE_INTERVAL_NS)
-        if (leader := cluster.find_leader(group)) is not None:
-            elected_ns = elected_ns or cluster.time_ns
-            for program_id, record in simulator.get_node(leader).state.record.programs.items():
-                if program_id in counts:
-                    rollback_count += record.rollback_count - counts[program_id][1]
-                    counts[program_id] = counts[program_id][0], record.rollback_count
-                    if program_id in active_ids and record.progress.committed_count > counts[program_id][0]:
-                        gaps_ms.setdefault(program_id, (cluster.time_ns - start_ns) / MILLISECOND)
-    print(f"failover: a leader after {(elected_ns - start_ns) / MILLISECOND:.0f} ms, {rollback_count} rollbacks,")
-    print(f"  {len(gaps_ms)} of {len(active_ids)} runs resumed after {format_quantiles(list(gaps_ms.values()))}")
+        elapsed_ms = (cluster.time_ns - start_ns) / MILLISECOND
+        for leader in filter(None, map(cluster.find_leader, cluster.groups[1:])):
+            elections_ms.setdefault(leader, elapsed_ms)
+            shard_record = simulator.get_node(leader).state.record
+            term_start_us = term_starts_us.setdefault(leader, shard_record.time_us)
+            for program_id in first_records.keys() & shard_record.programs.keys():
+                record = shard_record.programs[program_id]
+                rollback_counts[program_id] = record.rollback_count - first_records[program_id]
+                if record.progress_us > term_start_us and not rollback_counts[program_id]:
+                    gaps_ms.setdefault(program_id, elapsed_ms)
+    print(f"failover: {len(elections_ms)} leaders after {format_quantiles(list(elections_ms.values()))}")
+    print(f"  {len(gaps_ms)} of {len(first_records)} runs resumed after {format_quantiles(list(gaps_ms.values()))}")
+    print(f"  {sum(rollback_counts.values())} of them rolled back")
 
 
 def main():
