@@ -126,6 +126,10 @@ class Leader:
             progress.handle_reply(reply, now_ns)
             self._required_index = max(self._required_index, progress.recovery_index)
 
+    def is_late(self, now_ns: int) -> bool:
+        """Return whether half of the followers' election timeout has passed since the last chance to send."""
+        return now_ns - self._replicated_ns > self._member.election_timeout_ns // 2
+
     def list_unreachable_peers(self) -> list[str]:
         oldest_ns = self._member.environment.read_clock() - _QUORUM_TIMEOUT_FACTOR * self._member.election_timeout_ns
         return [peer for peer, progress in self._progress.items() if progress.contact_ns < oldest_ns]

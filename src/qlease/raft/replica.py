@@ -230,7 +230,7 @@ class Replica(Member):
 
     def advance(self) -> int:
         now_ns = self.environment.read_clock()
-        if was_stalled := now_ns - self._due_ns > self.election_timeout_ns // 2:
+        if now_ns - self._due_ns > self.election_timeout_ns // 2:
             _logger.info("%s was stalled for at least %d ms", self.name, (now_ns - self._due_ns) // MILLISECOND)
             self.stalls.record_stall(now_ns, now_ns - self._due_ns)
         due_ns = min(self.storage.advance(now_ns), self.recovery.advance(now_ns))
@@ -250,8 +250,9 @@ class Replica(Member):
             self._leader.deltas = (
                 None if self._snapshotter.is_installing else DeltaSender(self, self.delta_state_machine)
             )
+        is_late = self._leader is not None and self._leader.is_ready and self._leader.is_late(now_ns)
         # The driver sends at the end of a step, so a late leader's heartbeats get a step of their own.
-        self._has_postponed_entries = was_stalled and self.is_leader and not self._has_postponed_entries
+        self._has_postponed_entries = is_late and not self._has_postponed_entries
         if self._has_postponed_entries:
             self._due_ns = min(now_ns, self._send_and_write(Leader.replicate))
             return self._due_ns

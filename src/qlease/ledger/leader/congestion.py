@@ -22,12 +22,13 @@ CYCLE_NS: Final = 400 * MILLISECOND
 # The next window is at most this share of the one that caused a backlog.
 DECREASE_FACTOR: Final = 0.7
 # But it is at least this share of what the leader serves in a cycle. A smaller one has no backlog that lasts.
-MIN_SERVED_SHARE: Final = 0.5
+MIN_SERVED_SHARE: Final = 0.7
 # After n of these periods the window has doubled n * n times. After the last one, only the committed leases limit it.
 GROWTH_PERIOD_NS: Final = 2000 * MILLISECOND
 GROWTH_PERIOD_COUNT: Final = 3
 # The periods are this many times longer while the leader's steps are so slow that it would see a backlog too late.
 SATURATED_SLOWDOWN: Final = 4
+OVERLOAD_CLOSE_COUNT: Final = 3
 # A run starts only if each would have this much of the window.
 MIN_BYTES_PER_RUN: Final = 32 << 10
 MIN_RUN_LIMIT: Final = 16
@@ -46,11 +47,14 @@ class CongestionWindow:
         self._updated_ns = 0
         self._initial_bytes = self._period_count = 0.0
         self.is_closed = False
+        # How often the window has reopened, without a whole growth period between two of those times.
+        self._close_count = 0
         self.byte_count: float | None = None
 
     @property
     def is_limited(self) -> bool:
-        return self.is_closed or self.byte_count is not None
+        """Whether the leader, and not the links, has been setting the pace. One backlog, as after a stall, is no sign."""
+        return self._close_count >= OVERLOAD_CLOSE_COUNT
 
     @property
     def run_limit(self) -> int:
@@ -80,9 +84,11 @@ class CongestionWindow:
             decreased_bytes = DECREASE_FACTOR * (self.byte_count or float("inf"))
             self.byte_count = min(served_bytes, max(decreased_bytes, MIN_SERVED_SHARE * served_bytes))
             self._initial_bytes, self._period_count = self.byte_count, 0.0
+            self._close_count += 1
         elif self.byte_count is not None:
             self._period_count += elapsed_ns / self._growth_period_ns / (SATURATED_SLOWDOWN if is_saturated else 1)
             period_count = self._period_count
+            self._close_count *= period_count < 1
             self.byte_count = self._initial_bytes * 2**period_count**2 if period_count < GROWTH_PERIOD_COUNT else None
         self._backlog_start, self.is_closed = None, False
         return was_closed
