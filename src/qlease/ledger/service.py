@@ -46,6 +46,7 @@ from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutGuard,
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.pacing import FULL_RUN_OPERATION_COUNT
 from qlease.protocol.sampling_filter import SamplingFilter
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.raft.service import ReplicatedService, fail_on_error
 from qlease.runtime.map_follower import MapFollower
 from qlease.runtime.rpc.requests import Reply
@@ -139,6 +140,7 @@ class LedgerService(ReplicatedService):
         self.heralds = DurableHeraldStore(environment, self._list_replicas, self._forwarder.read_network_time)
         self.replica.applier.restores_off_loop = True
         self.replica.delta_state_machine = self.state
+        self.replica.may_share_messages = layout.protocol_version >= RELEASE_0_8_VERSION
         storage.records.write_interval_ns = RECORD_WRITE_INTERVAL_NS
         self._long_polls, self._reads, self._writes = LongPolls(), ReadQueue(environment), WriteQueue(self.replica.read)
         self._claims = SamplingClaims(compute_failover_ns(self.state.testbed, self.state.layout))
@@ -169,6 +171,7 @@ class LedgerService(ReplicatedService):
     def apply_map(self, cluster_map: ClusterMap) -> None:
         self._map, self.state.layouts.local = cluster_map, cluster_map.layout
         self.state.layouts.remove_outdated_views()
+        self.replica.may_share_messages = cluster_map.layout.protocol_version >= RELEASE_0_8_VERSION
         timeouts = compute_timeouts(self.state.testbed, self.state.layout.settings)
         self.replica.election_timeout_ns, self.replica.max_load_grace_ns = timeouts.election_ns, timeouts.max_grace_ns
         if self._leases is not None:

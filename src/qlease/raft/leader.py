@@ -10,6 +10,7 @@ from qlease.raft.membership import check_change
 from qlease.raft.messages import AppendReply, DetachedReply, TimeoutNow, TransferReply, VoteReply
 from qlease.raft.replication.deltas import DeltaSender
 from qlease.raft.replication.detached_replication import DetachedSender
+from qlease.raft.replication.fan_out import FanOut
 from qlease.raft.replication.progress import PeerProgress
 from qlease.raft.replication.proposals import ProposalQueue
 from qlease.raft.replication.snapshots import Snapshotter
@@ -54,10 +55,11 @@ class Leader:
         self.proposals = ProposalQueue()
         self.first_index = log.last_index + 1
         self.deltas: DeltaSender | None = None
+        self.fan_out = FanOut(member)
         self._member = member
         self._snapshotter = snapshotter
         self.batch_interval_ns = batch_interval_ns
-        self._progress = {peer: PeerProgress(member, snapshotter, peer, now_ns) for peer in member.peers}
+        self._progress = {peer: PeerProgress(member, snapshotter, self.fan_out, peer, now_ns) for peer in member.peers}
         self._required_index = self.first_index
         # The first entry whose frame shows that the configuration is committed, once it is.
         is_committed = member.membership.configuration.index <= log.commit_index
@@ -170,6 +172,7 @@ class Leader:
         member, announced_grace_ns = self._member, self.announced_grace_ns
         is_blocked = self.commit_wait_ns > member.election_timeout_ns // _COMMIT_WAIT_DIVISOR
         heartbeat_interval_ns = self._compute_heartbeat_interval_ns(load_grace_ns)
+        self.fan_out.choose_forwarders([] if is_blocked else self._list_sharing_followers(now_ns))
         for progress in self._progress.values():
             progress.heartbeat_interval_ns = heartbeat_interval_ns
             if is_blocked and progress.match_index <= member.log.commit_index:
@@ -180,6 +183,7 @@ class Leader:
             if progress.detached_sender is not None or progress.is_far_behind():
                 due_ns = min(due_ns, self._send_detached_entries(progress, now_ns))
             is_transfer_active |= progress.transfer is not None and progress.transfer.source.snapshot is not None
+        self.fan_out.send_appends()
         self._snapshotter.is_transfer_active = is_transfer_active
         self._due_ns = max(due_ns, now_ns)
         return self._get_next_due_ns()
@@ -297,7 +301,7 @@ class Leader:
         self._append_batch(now_ns, configuration)
         self._confirmation_index = None
         self._progress = {
-            peer: self._progress.get(peer) or PeerProgress(member, self._snapshotter, peer, now_ns)
+            peer: self._progress.get(peer) or PeerProgress(member, self._snapshotter, self.fan_out, peer, now_ns)
             for peer in member.peers
         }
 
@@ -351,6 +355,19 @@ class Leader:
             for peer, item in self._progress.items()
             if item.is_counted and item.transfer is None and item.free_disk_bytes is not None
             if item.contact_ns > oldest_ns
+        ]
+
+    def _list_sharing_followers(self, now_ns: int) -> list[str]:
+        """Forwarding delays the commits a little, and saves nothing if the followers run on this machine."""
+        member = self._member
+        if not (member.may_share_messages and member.load.is_loaded(now_ns)) or self.count_copies_per_disk() > 1:
+            return []
+        oldest_ns = now_ns - member.election_timeout_ns * 2 // 3
+        return [
+            peer
+            for peer in member.membership.rank_voters()
+            if (item := self._progress.get(peer)) and item.is_counted and item.contact_ns > oldest_ns
+            if item.transfer is None and self._has_recent_log(item)
         ]
 
     def _is_caught_up(self, progress: PeerProgress) -> bool:

@@ -1,7 +1,7 @@
 """The state that every role of a replica shares, and the decisions on which safety depends."""
 
 from collections.abc import Collection, Mapping, Sequence
-from typing import Final
+from typing import Final, TypeVar
 
 import msgspec
 
@@ -21,6 +21,8 @@ from qlease.storage.superblock import NO_HISTORY, Status
 
 # In election timeouts. Records that await the disk reach their limit only after several times as long.
 BULK_STALL_FACTOR: Final = 20
+
+MessageT = TypeVar("MessageT", bound=Message)
 
 
 class Member:
@@ -43,6 +45,8 @@ class Member:
         self.max_snapshot_grace_ns = NEVER
         # The most by which a leader whose steps are slow may extend its followers' election timeout.
         self.max_load_grace_ns = 0
+        # A service sets this once every replica understands a `SharedMessage`.
+        self.may_share_messages = False
         self.storage = storage
         self.limits = storage.limits
         self.log = storage.log
@@ -244,12 +248,14 @@ class Member:
         return (self.environment.random.getrandbits(62) ^ self.environment.read_wall_clock()) % (1 << 62) + 1
 
     def send(self, destination: str, message: Message) -> None:
+        self.environment.send(destination, encode_payload(Kind.CONSENSUS, self.stamp_message(message)))
+
+    def stamp_message(self, message: MessageT) -> MessageT:
+        """Return `message` with the fields that identify this replica's history."""
         is_neutral = isinstance(message, VoteReply | AppendReply) and self.is_blank
         history_id = NO_HISTORY if is_neutral else self.storage.superblock.history_id
-        if isinstance(message, Append):
-            message = msgspec.structs.replace(message, member_commit_ns=self.get_member_commit_time())
-        message = msgspec.structs.replace(message, history_id=history_id)
-        self.environment.send(destination, encode_payload(Kind.CONSENSUS, message))
+        fields = {"member_commit_ns": self.get_member_commit_time()} if isinstance(message, Append) else {}
+        return msgspec.structs.replace(message, history_id=history_id, **fields)
 
     def _has_data(self) -> bool:
         """Return whether the disk shows a commit or a command. A leader's first entry has none."""

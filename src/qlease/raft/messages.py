@@ -1,5 +1,7 @@
 """What replicas send each other. An `incarnation` is a random number that identifies one process lifetime."""
 
+from typing import NamedTuple
+
 import msgspec
 
 from qlease.protocol.copies import DiskCopy, EntryId
@@ -173,7 +175,7 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
     write_ns: int = 0
     # For how long its disk has been behind the commits.
     storage_lag_ns: int = 0
-    # The length of the stalls that its process keeps having, or would have under the leader's load.
+    # The length of the stalls that its process keeps having.
     stall_ns: int = 0
     # By voter, the round trip of a query.
     delays_ns: dict[str, int] = {}
@@ -202,6 +204,23 @@ class HealthReply(Message, frozen=True, tag=14):
 
 class TransferRequest(Message, frozen=True, tag=20):
     """From the follower that should lead."""
+
+
+class Recipient(NamedTuple):
+    """A follower, and the fields in which its `Append` differs from another's."""
+
+    name: str
+    generation: int = 0
+    incarnation: int = 0
+    recovery_index: int = 0
+
+
+class SharedMessage(Message, frozen=True, tag=21):
+    """A `message` of `leader`, which the receiver also passes on to `recipient`. From protocol version 10 on."""
+
+    leader: str
+    message: Append | Delta
+    recipient: Recipient | None
 
 
 class RecoveryStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -295,6 +314,7 @@ _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     | MergeRequest
     | MergeReply
     | MemberRemoved
+    | SharedMessage
 )
 
 

@@ -17,6 +17,7 @@ from qlease.raft.log_clock import subtract_age
 from qlease.raft.member import Member
 from qlease.raft.recovery import Recovery
 from qlease.raft.replication.deltas import DeltaReceiver, DeltaSender, DeltaStateMachine
+from qlease.raft.replication.fan_out import forward_message
 from qlease.raft.replication.proposals import Proposal
 from qlease.raft.replication.repair import RowRepairer
 from qlease.raft.replication.snapshots import Snapshotter
@@ -177,6 +178,11 @@ class Replica(Member):
 
     def handle_message(self, sender: str, payload: bytes) -> None:
         message = messages.decode_message(payload)
+        if isinstance(message, messages.SharedMessage):
+            if sender not in self.peers:
+                return
+            forward_message(self, message)
+            sender, message = message.leader, message.message
         if not self.recovery.accept_message(sender, message):
             return
         if sender in self.membership.committed_configuration.removed:
@@ -248,7 +254,9 @@ class Replica(Member):
                 return min(now_ns, self._send_and_write(Leader.replicate))
         elif self._leader.deltas is None and self.delta_state_machine is not None and self.peers:
             self._leader.deltas = (
-                None if self._snapshotter.is_installing else DeltaSender(self, self.delta_state_machine)
+                None
+                if self._snapshotter.is_installing
+                else DeltaSender(self, self.delta_state_machine, self._leader.fan_out)
             )
         is_late = self._leader is not None and self._leader.is_ready and self._leader.is_late(now_ns)
         # The driver sends at the end of a step, so a late leader's heartbeats get a step of their own.

@@ -53,7 +53,7 @@ class CongestionWindow:
 
     @property
     def is_limited(self) -> bool:
-        """Whether the leader, and not the links, has been setting the pace. One backlog, as after a stall, is no sign."""
+        """Whether the leader, and not the links, sets the pace. One backlog, as after a stall, is no sign of that."""
         return self._close_count >= OVERLOAD_CLOSE_COUNT
 
     @property

@@ -9,9 +9,9 @@ from collections import deque
 from typing import Final, Protocol
 
 from qlease.model.time_units import MILLISECOND
-from qlease.protocol.node import Kind, encode_payload
 from qlease.raft.member import Member
 from qlease.raft.messages import Delta
+from qlease.raft.replication.fan_out import FanOut
 from qlease.storage.job_queue import NEVER
 
 DELTA_INTERVAL_NS: Final = 250 * MILLISECOND
@@ -39,9 +39,10 @@ class DeltaStateMachine(Protocol):
 class DeltaSender:
     """Sends consecutive deltas from the leader's present state on. `base_index` is where the last one began."""
 
-    def __init__(self, member: Member, state_machine: DeltaStateMachine) -> None:
+    def __init__(self, member: Member, state_machine: DeltaStateMachine, fan_out: FanOut) -> None:
         self._member = member
         self._state_machine = state_machine
+        self._fan_out = fan_out
         self.base_index = self._index = member.applied_index
         self._due_ns = NEVER
         self._apply_time_ns = self._byte_count = 0
@@ -70,9 +71,7 @@ class DeltaSender:
             rows, records.captured_rows = records.captured_rows or [], []
             data = self._state_machine.create_delta()
             delta = Delta(member.term, self._index, member.applied_index, self._apply_time_ns, rows, data)
-            payload = encode_payload(Kind.CONSENSUS, delta)
-            for peer in member.peers:
-                member.environment.send(peer, payload)
+            self._fan_out.send_delta(delta)
             self.base_index, self._index = self._index, member.applied_index
             self._due_ns, self._apply_time_ns, self._byte_count = NEVER, 0, 0
         return NEVER if member.applier.fragment_count else self._due_ns

@@ -3,6 +3,7 @@
 from qlease.raft.member import Member
 from qlease.raft.messages import Append, AppendReply, DetachedReply, TransferReply
 from qlease.raft.replication.detached_replication import DetachedSender
+from qlease.raft.replication.fan_out import FanOut
 from qlease.raft.replication.snapshots import Snapshotter
 from qlease.raft.replication.transfer import TransferSender
 from qlease.raft.replication.transfer_source import TransferSource
@@ -15,7 +16,7 @@ _MAX_STEP_BYTES = 1 << 19
 class PeerProgress:
     """Pipelines entries to `peer`. Everything known about the peer belongs to one of its incarnations."""
 
-    def __init__(self, member: Member, snapshotter: Snapshotter, peer: str, now_ns: int) -> None:
+    def __init__(self, member: Member, snapshotter: Snapshotter, fan_out: FanOut, peer: str, now_ns: int) -> None:
         self.peer = peer
         self.incarnation = 0
         # Whether its acknowledgements count toward a quorum.
@@ -33,6 +34,7 @@ class PeerProgress:
         self.detached_index = 0
         self._member = member
         self._snapshotter = snapshotter
+        self._fan_out = fan_out
         self._sent_index = self._window_start_index = member.log.last_index
         self._transferred_index = 0
         self._generation = 0
@@ -152,5 +154,5 @@ class PeerProgress:
             member.membership.founding_members,
             member.clock.origin_term,
         )
-        member.send(self.peer, append)
+        self._fan_out.add_append(self.peer, append)
         self._append_ns, self._heartbeat_ns = now_ns, now_ns + self.heartbeat_interval_ns
