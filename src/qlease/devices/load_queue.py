@@ -48,9 +48,10 @@ class LoadQueue:
     def remove_run(self, run: int) -> None:
         self._loads.pop(run, None)
 
-    def run_steps(self) -> None:
-        """A run with an invalid plan is rolled back."""
-        host, loads, end_ns = self._host, self._loads, self._host.timeline.now_ns + MAX_LOADING_NS
+    def run_steps(self, other_work_ns: int = 0) -> None:
+        """Take at least as long as the `other_work_ns` of a turn. A run with an invalid plan is rolled back."""
+        host, loads = self._host, self._loads
+        end_ns = host.timeline.now_ns + max(MAX_LOADING_NS, other_work_ns)
         for run in sorted(loads, key=lambda number: loads[number][0]):
             while run in loads:
                 try:

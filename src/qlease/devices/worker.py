@@ -349,8 +349,9 @@ class Worker:
             self._schedule_timers(is_idle=False)
 
     def _start_queued_runs(self) -> None:
-        """Take the shards in turn, for at most `MAX_TURN_NS`."""
-        sessions, end_ns = self._starting_sessions, self._timeline.now_ns + MAX_TURN_NS
+        """Take the shards in turn, for `MAX_TURN_NS` or as long as a turn of the controller."""
+        duration_ns = max(MAX_TURN_NS, self._controller.turn_ns if self._controller else 0)
+        sessions, end_ns = self._starting_sessions, self._timeline.now_ns + duration_ns
         while sessions and self._timeline.now_ns < end_ns:
             del sessions[session := next(iter(sessions))]
             if session.queued_plans:

@@ -78,6 +78,10 @@ class Controller(Generic[SchedulerT]):
         self._unleased_runs: dict[int, None] = {}
         self._started: set[int] = set()
 
+    @property
+    def turn_ns(self) -> int:
+        return self._turn_limit.turn_ns
+
     def list_busy_runs(self) -> list[int]:
         """Return the runs that are right to have no new result."""
         return [*self.scheduler.list_busy_runs(self._events.real_ns), *self._loads]
@@ -165,7 +169,7 @@ class Controller(Generic[SchedulerT]):
 
     def _run_turn(self) -> None:
         host, events = self._host, self._events
-        self._loads.run_steps()
+        self._loads.run_steps(self.turn_ns)
         if self._get_turn_due_ns() > events.real_ns:
             return
         for session in host.sessions.values():

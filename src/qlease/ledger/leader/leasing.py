@@ -81,6 +81,8 @@ class _Contact:
         self.plans_sent_ns: dict[int, int] = {}
         # The highest run whose plan came with pieces.
         self.supplied_run = -1
+        # The programs that were running when its present process started, and whose pieces that has not been sent.
+        self.unsupplied_ids: set[str] = set()
 
     def keep_early_report(self, header: ReportHeader, payload: bytes) -> None:
         reports = self.early_reports
@@ -397,6 +399,7 @@ class LeaseService:
 
         if not contact.is_proposing:
             contact.is_proposing = True
+            contact.unsupplied_ids = {program.record.program_id for program in self._programs_by_worker.get(worker, ())}
             self.batcher.propose_reports()
             self._replica.propose(encode_command(SetIncarnation(worker, incarnation)), finish)
 
@@ -423,7 +426,9 @@ class LeaseService:
                         continue
                     plan_cost += MIN_PLAN_COST + len(program.compiled.demand.edges)
                     plans.append(self._plans.build_plan(program, run, worker))
-                    if run > supplied_run and not program.record.epoch and has_capacity(pieces):
+                    lacks_pieces = not program.record.epoch or program.record.program_id in contact.unsupplied_ids
+                    contact.unsupplied_ids.discard(program.record.program_id)
+                    if run > supplied_run and lacks_pieces and has_capacity(pieces):
                         pieces += select_pieces(program.packed, plans[-1].section_sizes)
                         contact.supplied_run = max(contact.supplied_run, run)
                     contact.plans_sent_ns[run] = now_ns
