@@ -22,7 +22,7 @@ TOPOLOGIES = {
 
 
 class Sample(NamedTuple):
-    """`goodput` and `unit_rate` are per second. A unit is a step, or a byte on a relay."""
+    """`goodput` and `unit_rate` are per second. A unit is a step, or a frame on a relay."""
 
     goodput: float
     unit_rate: float
@@ -51,7 +51,7 @@ class OverloadedCluster:
             target = node._controller.scheduler
             self._charge_calls(monkeypatch, Scheduler, "take_schedule", target, lambda schedule: len(schedule.steps))
         else:
-            self._charge_calls(monkeypatch, Relay, "handle_message", node, _count_relayed_bytes)
+            self._charge_calls(monkeypatch, Relay, "handle_message", node, _count_relayed_frames)
 
     def submit_programs(self):
         for pair in self._pairs:
@@ -86,5 +86,5 @@ class OverloadedCluster:
         monkeypatch.setattr(owner, method_name, call_slowly)
 
 
-def _count_relayed_bytes(result, sender, payload):
-    return len(payload) * (payload[0] in (Kind.RELAY_INPUT, Kind.HERALD_COPIES))
+def _count_relayed_frames(result, sender, payload):
+    return payload[0] in (Kind.RELAY_INPUT, Kind.HERALD_COPIES)

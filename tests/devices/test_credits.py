@@ -28,3 +28,15 @@ def test_dead_executor_stops_limiting_its_controller(monkeypatch):
     overloaded.cluster.simulator.crash_node("worker-2")
     overloaded.measure(0.35)
     assert overloaded.measure(0.1).unit_rate > 0
+
+
+def test_executor_with_slow_turns_catches_up_after_a_rollback(monkeypatch):
+    """The rows of stopped runs are in its backlog, and take a turn's fixed time like any other."""
+    overloaded = start_cluster(monkeypatch, "single")
+    simulator, unloaded = overloaded.cluster.simulator, overloaded.measure(0.5)
+    host = simulator.hosts[overloaded.name]
+    host.costs = host.costs._replace(clock_read_ns=2 * MILLISECOND)
+    simulator.pause_node(overloaded.name, 400 * MILLISECOND, after_clock_reads=4)
+    assert overloaded.measure(2).rollback_count > 0
+    sample = overloaded.measure(2)
+    assert sample.rollback_count == 0 and sample.goodput > 0.5 * unloaded.goodput

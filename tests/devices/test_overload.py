@@ -24,7 +24,7 @@ def test_role_keeps_its_goodput_without_rollbacks_and_recovers(monkeypatch, role
     assert overloaded.measure(0.8).rollback_count <= 2 * len(overloaded.cluster.jobs) * (load > 1)
     sample = overloaded.measure(1.2)
     assert sample.rollback_count == 0
-    # One relay serves all programs, in fewer bytes per operation under load. Another role serves only some.
+    # One relay serves all programs, in fewer frames per operation under load. Another role serves only some.
     share = sample.goodput / unloaded.goodput if role == "relay" else sample.unit_rate / unloaded.unit_rate
     assert share > 0.8 * min(PEAK_CORE_SHARE / load, 1)
     overloaded.unit_cost_ns = 0

@@ -16,11 +16,11 @@ from qlease.devices.latency import MinimumRoundTrip
 from qlease.devices.messages import SchedulePart
 from qlease.model.time_units import MILLISECOND
 
-# An executor's window is the number of rows that it has processed in this much busy time.
+# An executor's window is the number of rows that it has processed in this much time of its turns with rows.
 WINDOW_BUSY_NS: Final = 60 * MILLISECOND
 # It covers at most this many turns. The unused window of a fast host would take long to follow a slowdown.
 MAX_WINDOW_TURN_COUNT: Final = 32
-# With few rows, the busy time is spent on other work.
+# With few rows, most of a turn's time is independent of them.
 MIN_WINDOW_ROW_COUNT: Final = 32
 # The region's own runs and those of the backbone share each window, and each kind keeps this much of it.
 MIN_WINDOW_SHARE: Final = 1 / 4
@@ -50,20 +50,19 @@ class RowWindow:
     def __init__(self) -> None:
         self.row_count: float = MIN_WINDOW_ROW_COUNT
         self._new_row_count = 0.0
-        self._earlier_busy_ns = self._last_turn_ns = self.turn_ns = 0
+        self._last_turn_ns = self.turn_ns = 0
 
     def add_rows(self, step_count: int, local_count: int) -> None:
         self._new_row_count += count_rows(step_count, local_count)
 
     def record_turn(self, busy_ns: int) -> None:
         if not self._new_row_count:
-            self._earlier_busy_ns = min(self._earlier_busy_ns + busy_ns, WINDOW_BUSY_NS // 4)
             return
         self.turn_ns, self._last_turn_ns = min(busy_ns, self._last_turn_ns), busy_ns
-        share = max((self._earlier_busy_ns + busy_ns) / WINDOW_BUSY_NS, 1 / MAX_WINDOW_TURN_COUNT)
+        share = max(busy_ns / WINDOW_BUSY_NS, 1 / MAX_WINDOW_TURN_COUNT)
         row_count = self._new_row_count / share if share > 1 else self._new_row_count + (1 - share) * self.row_count
         self.row_count = max(row_count, MIN_WINDOW_ROW_COUNT)
-        self._new_row_count = self._earlier_busy_ns = 0
+        self._new_row_count = 0
 
 
 class TurnLimit:
@@ -83,49 +82,34 @@ class TurnLimit:
             self.event_count = min(max(fitting_count, MIN_EVENTS_PER_TURN), MAX_EVENTS_PER_TURN)
 
 
-class RelayWindow:
-    """On a controller: the number of events whose heralds may await the relays' receipts.
+class RelayQueue:
+    """On a controller. A receipt waits behind the bits of earlier steps, so its delay measures the relays' whole queue.
 
-    A receipt waits behind the bits of earlier steps, so its delay measures the relays' whole queue. The window keeps
-    it at `MAX_TURN_NS`. `queue_ns` is the lesser delay of two receipts of which one stall cannot have held both.
+    `queue_ns` is the lesser delay of two receipts of which one stall cannot have held both.
+    The controller's own `busy_ns` meanwhile does not count.
     """
 
     def __init__(self, clock: NetworkClock) -> None:
         self._clock = clock
-        self._event_count = math.inf
-        self._outstanding_count = self._delay_ns = self.queue_ns = 0
+        self._delay_ns = self.queue_ns = self.busy_ns = 0
         self._min_latency = MinimumRoundTrip()
 
-    @property
-    def free_event_count(self) -> int:
-        return int(min(self._event_count - self._outstanding_count, MAX_EVENTS_PER_TURN))
+    def start_measurement(self) -> Callable[[bool], None]:
+        """Return the function to call when the heralds of this turn are stored or cancelled."""
+        sent_ns, earlier_busy_ns, earlier_delay_ns = self._clock.real_ns, self.busy_ns, self._delay_ns
 
-    def add_events(self, count: int) -> Callable[[bool], None]:
-        """Return the function to call when their heralds are stored or cancelled."""
-        self._outstanding_count += count
-        outstanding_count, sent_ns, earlier_delay_ns = self._outstanding_count, self._clock.real_ns, self._delay_ns
+        def finish_measurement(_: bool) -> None:
+            latency_ns = self._clock.real_ns - sent_ns
+            self._min_latency.add_sample(latency_ns, self._clock.real_ns)
+            self._delay_ns = max(latency_ns - self._min_latency.round_trip_ns - (self.busy_ns - earlier_busy_ns), 0)
+            self.queue_ns = min(self._delay_ns, earlier_delay_ns)
 
-        def remove_events(are_stored: bool) -> None:
-            self._outstanding_count -= count
-            if are_stored:
-                self._update_window(outstanding_count, max(self._clock.real_ns - sent_ns, 1), earlier_delay_ns)
-
-        return remove_events
-
-    def _update_window(self, outstanding_count: int, latency_ns: int, earlier_delay_ns: int) -> None:
-        self._min_latency.add_sample(latency_ns, self._clock.real_ns)
-        min_latency_ns = self._min_latency.round_trip_ns
-        self._delay_ns = latency_ns - min_latency_ns
-        self.queue_ns = min(self._delay_ns, earlier_delay_ns)
-        if self._delay_ns > MAX_TURN_NS or 2 * outstanding_count >= self._event_count:
-            fitting_count = outstanding_count * (min_latency_ns + MAX_TURN_NS) / latency_ns
-            self._event_count = max(min(fitting_count, 2 * self._event_count), MIN_EVENTS_PER_TURN)
+        return finish_measurement
 
 
 class _SentPart(NamedTuple):
     part: SchedulePart
     row_count: float
-    sent_ns: int
 
 
 @dataclass(slots=True)
@@ -134,7 +118,8 @@ class _Account:
 
     window: float = math.inf
     round_trip_ns: int = 0
-    heard_ns: int = 0
+    # When the child last returned credits, or had no part to process.
+    progress_ns: int = 0
     parts: deque[_SentPart] = field(default_factory=deque)
     row_count: float = 0.0
     rows_per_ns: float = 0.0
@@ -150,7 +135,7 @@ class Credit(NamedTuple):
 class CreditAccounts:
     """The rows of one scheduler that its children have not processed yet.
 
-    A child that has been silent for `timeout_ns` has late steps already, and delays the others no longer.
+    A child that has returned no credits for `timeout_ns` has late steps already, and delays the others no longer.
     """
 
     def __init__(self, clock: NetworkClock, timeout_ns: int) -> None:
@@ -167,7 +152,9 @@ class CreditAccounts:
         """Charge `worker` for `part`, which covers `span_ns` of declared time."""
         if (account := self._accounts.get(worker)) is not None:
             row_count = count_part_rows(part)
-            account.parts.append(_SentPart(part, row_count, self._clock.real_ns))
+            if not account.parts:
+                account.progress_ns = self._clock.real_ns
+            account.parts.append(_SentPart(part, row_count))
             account.row_count += row_count
             account.rows_per_ns = row_count / span_ns
 
@@ -178,6 +165,7 @@ class CreditAccounts:
                 if sent.part is part:
                     del account.parts[index]
                     account.row_count = account.row_count - sent.row_count if account.parts else 0.0
+                    account.progress_ns = self._clock.real_ns
                     return
 
     def set_window(self, worker: int, row_count: float, round_trip_ns: int) -> None:
@@ -185,7 +173,9 @@ class CreditAccounts:
         if (account := self._accounts.get(worker)) is None:
             account = self._accounts[worker] = _Account()
         account.window = row_count * (1 + round_trip_ns / WINDOW_BUSY_NS)
-        account.round_trip_ns, account.heard_ns = round_trip_ns, self._clock.real_ns
+        account.round_trip_ns = round_trip_ns
+        if not account.parts:
+            account.progress_ns = self._clock.real_ns
 
     def get_row_count(self, worker: int) -> float:
         """Return the rows that `worker` has not processed."""
@@ -216,7 +206,6 @@ class CreditAccounts:
         """Return the accounts that limit the scheduler, and until when."""
         live_accounts = []
         for account in self._accounts.values():
-            since_ns = account.parts[0].sent_ns if account.parts else account.heard_ns
-            if (expires_ns := since_ns + account.round_trip_ns + self._timeout_ns) > self._clock.real_ns:
+            if (expires_ns := account.progress_ns + account.round_trip_ns + self._timeout_ns) > self._clock.real_ns:
                 live_accounts.append((account, expires_ns))
         return live_accounts

@@ -7,7 +7,7 @@ from typing import Final, Generic, TypeVar
 
 from msgspec.structs import replace
 
-from qlease.devices.backpressure import CreditAccounts, RelayWindow, TurnLimit
+from qlease.devices.backpressure import CreditAccounts, RelayQueue, TurnLimit
 from qlease.devices.herald_copier import HeraldCopier
 from qlease.devices.host import DeviceHost, Run
 from qlease.devices.kernel.loading import load_plan_in_steps
@@ -59,7 +59,7 @@ class Controller(Generic[SchedulerT]):
         self._pacing = host.pacing
         self._credits = CreditAccounts(host.events, host.pacing.max_wait_ns)
         self._turn_limit = TurnLimit()
-        self._relay_window = RelayWindow(host.events)
+        self._relay_queue = RelayQueue(host.events)
         # The declared time that the last turn covered, and whether a child has fallen behind since.
         self._span_ns = 1
         self._is_child_behind = False
@@ -163,6 +163,7 @@ class Controller(Generic[SchedulerT]):
 
     def record_turn(self, busy_ns: int) -> None:
         """Take the duration of a turn of the worker that has just ended."""
+        self._relay_queue.busy_ns += busy_ns
         self._idle_until_ns = max(self._idle_until_ns, self._events.real_ns) + round(
             busy_ns * (1 / MAX_BUSY_FRACTION - 1)
         )
@@ -176,9 +177,8 @@ class Controller(Generic[SchedulerT]):
             if not self._is_leased(session.expires_ns):
                 for number in sorted(self._started.intersection(session.leases)):
                     host.fault_run(host.runs[number], "lease_expired")
-        max_event_count = min(self._turn_limit.event_count, self._relay_window.free_event_count)
         start_ns, (earliest_ns, horizon_ns) = events.real_ns, self._choose_interval()
-        self._pause_ns += self.scheduler.advance(earliest_ns, horizon_ns, max_event_count)
+        self._pause_ns += self.scheduler.advance(earliest_ns, horizon_ns, self._turn_limit.event_count)
         schedule, event_count = self.scheduler.take_schedule(), self.scheduler.take_event_count()
         self._herald_count += len(schedule.heralds)
         self._interrupted_waits.record_steps(schedule.steps)
@@ -192,7 +192,7 @@ class Controller(Generic[SchedulerT]):
             host.fault_run(host.runs[number], "attempt_limit")
         events.read_clock()
         if len(schedule.heralds):
-            self.copier.call_when_stored(self._relay_window.add_events(event_count))
+            self.copier.call_when_stored(self._relay_queue.start_measurement())
         self._turn_limit.record_turn(event_count, events.real_ns - start_ns)
 
     def _choose_interval(self) -> tuple[int, int]:
@@ -201,8 +201,8 @@ class Controller(Generic[SchedulerT]):
         A child that is behind cannot take the further rows of a longer lookahead, so it gets its lead from a pause.
         """
         pacing, credit = self._pacing, self._credits.compute_credit(self._pacing.tick_ns)
-        pacing.record_turn(max(self._turn_limit.turn_ns, self._relay_window.queue_ns))
-        self._is_child_behind |= self._relay_window.queue_ns > pacing.tick_ns
+        pacing.record_turn(max(self._turn_limit.turn_ns, self._relay_queue.queue_ns))
+        self._is_child_behind |= self._relay_queue.queue_ns > pacing.tick_ns
         # The steps leave after this turn, and their heralds' receipts can wait for the next.
         lead_ns = pacing.lead_ns + 2 * self._turn_limit.turn_ns
         if self._is_child_behind or credit.span_ns < pacing.tick_ns:
@@ -223,9 +223,6 @@ class Controller(Generic[SchedulerT]):
             return NEVER_NS
         if (due_ns := end_ns - pacing.lookahead_ns) > self._events.real_ns:
             return due_ns
-        if self._relay_window.free_event_count <= 0:
-            self._is_child_behind = True
-            return NEVER_NS
         if (credit := self._credits.compute_credit(pacing.tick_ns)).span_ns:
             return due_ns
         self._is_child_behind = True
