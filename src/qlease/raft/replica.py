@@ -74,7 +74,7 @@ class Replica(Member):
         # Deltas are between committed states, so they outlast a change of leader.
         self._deltas: DeltaReceiver | None = None
         self._due_ns = NEVER
-        self._has_postponed_entries = False
+        self._is_late = False
 
     @property
     def is_leader(self) -> bool:
@@ -258,10 +258,10 @@ class Replica(Member):
                 if self._snapshotter.is_installing
                 else DeltaSender(self, self.delta_state_machine, self._leader.fan_out)
             )
-        is_late = self._leader is not None and self._leader.is_ready and self._leader.is_late(now_ns)
-        # The driver sends at the end of a step, so a late leader's heartbeats get a step of their own.
-        self._has_postponed_entries = is_late and not self._has_postponed_entries
-        if self._has_postponed_entries:
+        was_late, self._is_late = self._is_late, self._leader is not None and self._leader.is_late(now_ns)
+        # The driver sends at the end of a step, so a late leader's heartbeats get a step of their own. If every step is
+        # late, that would only delay the entries.
+        if self._is_late and not was_late and self.is_leader:
             self._due_ns = min(now_ns, self._send_and_write(Leader.replicate))
             return self._due_ns
         self.log.write()
