@@ -96,7 +96,7 @@ def test_controller_does_not_fill_a_slow_path_to_its_relays():
 
 def measure_slow_row(cluster, worker, cost_ns):
     window = cluster.simulator.get_node(worker)._processor._window
-    window.add_rows(1, 0)
+    window.add_rows(1, 0, cost_ns)
     window.record_turn(cost_ns)
 
 

@@ -16,18 +16,16 @@ from qlease.devices.latency import MinimumRoundTrip
 from qlease.devices.messages import SchedulePart
 from qlease.model.time_units import MILLISECOND
 
-# An executor's window is the number of rows that it has processed in this much time of its turns with rows.
-WINDOW_BUSY_NS: Final = 60 * MILLISECOND
-# It covers at most this many turns. The unused window of a fast host would take long to follow a slowdown.
+# An executor's window is the number of rows that its kernel processes in this time, and a controller's turn has the
+# events that its kernel computes in it. Most of the rest of a turn is independent of the rows, so fewer save nothing.
+KERNEL_BUDGET_NS: Final = 30 * MILLISECOND
+# A window covers at most this many turns. The unused window of a fast host would take long to follow a slowdown.
 MAX_WINDOW_TURN_COUNT: Final = 32
-# With few rows, most of a turn's time is independent of them.
 MIN_WINDOW_ROW_COUNT: Final = 32
 # The region's own runs and those of the backbone share each window, and each kind keeps this much of it.
 MIN_WINDOW_SHARE: Final = 1 / 4
-# A controller's turn takes as long as an executor's, which processes half a window. On a fast host, it ends earlier.
-MAX_TURN_NS: Final = WINDOW_BUSY_NS // 2
+# About 10 ms of work on a fast host, after which a turn's messages leave.
 MAX_EVENTS_PER_TURN: Final = 32_768
-# Fewer take less time than the rest of a turn.
 MIN_EVENTS_PER_TURN: Final = 128
 # A local operation sends no message, so it counts as this share of a row.
 LOCAL_ROW_WEIGHT: Final = 0.2
@@ -50,23 +48,25 @@ class RowWindow:
     def __init__(self) -> None:
         self.row_count: float = MIN_WINDOW_ROW_COUNT
         self._new_row_count = 0.0
-        self._last_turn_ns = self.turn_ns = 0
+        self._kernel_ns = self._last_turn_ns = self.turn_ns = 0
 
-    def add_rows(self, step_count: int, local_count: int) -> None:
+    def add_rows(self, step_count: int, local_count: int, kernel_ns: int) -> None:
+        self._kernel_ns += kernel_ns
         self._new_row_count += count_rows(step_count, local_count)
 
     def record_turn(self, busy_ns: int) -> None:
+        kernel_ns, self._kernel_ns = self._kernel_ns, 0
         if not self._new_row_count:
             return
         self.turn_ns, self._last_turn_ns = min(busy_ns, self._last_turn_ns), busy_ns
-        share = max(busy_ns / WINDOW_BUSY_NS, 1 / MAX_WINDOW_TURN_COUNT)
+        share = max(kernel_ns / KERNEL_BUDGET_NS, 1 / MAX_WINDOW_TURN_COUNT)
         row_count = self._new_row_count / share if share > 1 else self._new_row_count + (1 - share) * self.row_count
         self.row_count = max(row_count, MIN_WINDOW_ROW_COUNT)
         self._new_row_count = 0
 
 
 class TurnLimit:
-    """On a controller: the number of events that it computes in `MAX_TURN_NS`, after which their messages leave.
+    """On a controller: the number of events that it computes in `KERNEL_BUDGET_NS`.
 
     `turn_ns` is the duration of the shorter of its last two turns, which omits a stall.
     """
@@ -75,10 +75,10 @@ class TurnLimit:
         self.event_count = MAX_EVENTS_PER_TURN
         self.turn_ns = self._last_turn_ns = 0
 
-    def record_turn(self, event_count: int, duration_ns: int) -> None:
+    def record_turn(self, event_count: int, kernel_ns: int, duration_ns: int) -> None:
         self.turn_ns, self._last_turn_ns = min(duration_ns, self._last_turn_ns), duration_ns
-        if duration_ns > MAX_TURN_NS or event_count >= self.event_count:
-            fitting_count = event_count * MAX_TURN_NS // max(duration_ns, 1)
+        if kernel_ns > KERNEL_BUDGET_NS or event_count >= self.event_count:
+            fitting_count = event_count * KERNEL_BUDGET_NS // max(kernel_ns, 1)
             self.event_count = min(max(fitting_count, MIN_EVENTS_PER_TURN), MAX_EVENTS_PER_TURN)
 
 
@@ -172,7 +172,7 @@ class CreditAccounts:
         """Take a child's window. The rows of one `round_trip_ns` are in transit, and so are no backlog."""
         if (account := self._accounts.get(worker)) is None:
             account = self._accounts[worker] = _Account()
-        account.window = row_count * (1 + round_trip_ns / WINDOW_BUSY_NS)
+        account.window = row_count * (1 + round_trip_ns / KERNEL_BUDGET_NS)
         account.round_trip_ns = round_trip_ns
         if not account.parts:
             account.progress_ns = self._clock.real_ns

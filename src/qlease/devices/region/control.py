@@ -180,6 +180,8 @@ class Controller(Generic[SchedulerT]):
         start_ns, (earliest_ns, horizon_ns) = events.real_ns, self._choose_interval()
         self._pause_ns += self.scheduler.advance(earliest_ns, horizon_ns, self._turn_limit.event_count)
         schedule, event_count = self.scheduler.take_schedule(), self.scheduler.take_event_count()
+        events.read_clock()
+        kernel_ns = events.real_ns - start_ns
         self._herald_count += len(schedule.heralds)
         self._interrupted_waits.record_steps(schedule.steps)
         self._report_heralds(schedule.heralds)
@@ -193,7 +195,7 @@ class Controller(Generic[SchedulerT]):
         events.read_clock()
         if len(schedule.heralds):
             self.copier.call_when_stored(self._relay_queue.start_measurement())
-        self._turn_limit.record_turn(event_count, events.real_ns - start_ns)
+        self._turn_limit.record_turn(event_count, kernel_ns, events.real_ns - start_ns)
 
     def _choose_interval(self) -> tuple[int, int]:
         """Return the earliest declared time of this turn's events, and the latest that the credits allow.

@@ -95,8 +95,9 @@ class StepProcessor:
         if self._locals:
             local_rows = _take_rows(self._locals, tables.LOCAL_ROW, share)
             local_rows = select_rows(local_rows, self._executor.mark_started(local_rows))
-            self._window.add_rows(0, len(local_rows))
+            start_ns = self._host.timeline.read_clock()
             reporting.report_local_rows(self._host, local_rows)
+            self._window.add_rows(0, len(local_rows), self._host.timeline.read_clock() - start_ns)
         if self._steps or self._messages or self._executor.has_tasks:
             messages, self._messages = np.frombuffer(self._messages, tables.MESSAGE), bytearray()
             self._process_inputs(_take_rows(self._steps, tables.STEP, share), messages)
@@ -123,14 +124,15 @@ class StepProcessor:
         host, executor = self._host, self._executor
         self._fault_late_runs(steps, self._mark_expired(steps))
         steps = select_rows(steps, executor.mark_started(steps))
-        self._window.add_rows(len(steps), 0)
         if not (is_started := executor.mark_started(messages)).all():
             # The frame that a tracker has rebuilt can arrive before this worker's lease.
             early = select_rows(messages, ~is_started)
             for run, rows in group_rows(early, early["run"]).items():
                 host.defer(run, partial(self.add_messages, rows.tobytes()))
             messages = select_rows(messages, is_started)
+        start_ns = host.timeline.read_clock()
         completed, outgoing = executor.process_inputs(steps, messages, self._events.real_ns)
+        self._window.add_rows(len(steps), 0, host.timeline.read_clock() - start_ns)
         if host.is_tracing:
             tracing.trace_measurements(host, steps, self._compute_use_ns)
         self._send_messages(outgoing)
