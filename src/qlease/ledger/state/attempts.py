@@ -99,9 +99,17 @@ class AttemptTable:
         # Only of the live runs with another lifetime.
         self._run_lifetimes_us: dict[int, int] = {}
         self.purifying_runs: set[int] = set()
-        self._rows: Rows = np.frombuffer(record.open_rows, OPEN_ROW)
+        self._stored_rows: Rows = np.frombuffer(record.open_rows, OPEN_ROW)
+        # The rows of the runs that were removed since the table was last read. One entry can end hundreds of runs.
+        self._is_removed: Mask | None = None
         self._sort_keys: Table = np.empty(0, np.int64)
         self._pair_counts: Counter[int] | None = None
+
+    @property
+    def _rows(self) -> Rows:
+        if self._is_removed is not None:
+            self._set_rows(self._stored_rows.compress(~self._is_removed))
+        return self._stored_rows
 
     def update_record(self) -> None:
         self._record.open_rows = self._rows.tobytes()
@@ -237,7 +245,8 @@ class AttemptTable:
         is_start[1:] = (rows["key"][1:] != rows["key"][:-1]) | (rows["run"][1:] != rows["run"][:-1])
         is_overdue = np.logical_or.reduceat(is_overdue, is_start.nonzero()[0])[is_start.cumsum() - 1]
         used_runs = set(rows["run"][is_overdue & (rows["kind"] == RowKind.END)].tolist())
-        ordinals, heralds = self._remove_rows(is_overdue)
+        ordinals, heralds = _order_pairs(rows.compress(is_overdue))
+        self._set_rows(rows.compress(~is_overdue))
         masks = {run: heralds["run"] == run for run in set(heralds["run"].tolist())}
         return {run: RemovedPairs(ordinals[mask], heralds.compress(mask)) for run, mask in masks.items()}, used_runs
 
@@ -245,7 +254,12 @@ class AttemptTable:
         """Return the live pairs of `run`, none of whose rows may be queued."""
         self._run_lifetimes_us.pop(run, None)
         self.purifying_runs.discard(run)
-        return self._remove_rows(self._rows["run"] == run)
+        (indices,) = (self._stored_rows["run"] == run).nonzero()
+        if len(indices):
+            if self._is_removed is None:
+                self._is_removed = np.zeros(len(self._stored_rows), np.bool_)
+            self._is_removed[indices], self._pair_counts = True, None
+        return _order_pairs(self._stored_rows.take(indices))
 
     def list_live_pairs(self, run: int) -> list[HeraldReport]:
         tables = (
@@ -264,7 +278,7 @@ class AttemptTable:
         return self._rows, np.frombuffer(b"".join(self._record.new_rows), REPORT_ROW)
 
     def _set_rows(self, rows: Rows) -> None:
-        self._rows, self._pair_counts = rows, None
+        self._stored_rows, self._is_removed, self._pair_counts = rows, None, None
 
     def _is_on_time(self, rows: Rows) -> Mask:
         is_on_time: Mask = rows["age_us"] <= self._get_lifetimes_us(rows["run"])
@@ -319,17 +333,16 @@ class AttemptTable:
         self._sort_keys = self._sort_keys[is_kept]
         return Discards(rows.take(heralds), rows["value"][aborts], np.maximum(ordinals[heralds], ordinals[aborts]))
 
-    def _remove_rows(self, is_removed: Mask) -> RemovedPairs:
-        removed = self._rows.compress(is_removed)
-        if not len(removed):
-            return RemovedPairs(removed["ordinal"], removed)
-        self._set_rows(self._rows.compress(~is_removed))
-        removed = removed.take(np.lexsort((removed["ordinal"], removed["key"], removed["run"])))
-        is_start = mark_starts(removed["key"]) | mark_starts(removed["run"])
-        first_ordinals = removed["ordinal"][is_start][is_start.cumsum() - 1]
-        (heralds,) = (removed["kind"] == RowKind.HERALD).nonzero()
-        heralds = heralds[first_ordinals[heralds].argsort(kind="stable")]
-        return RemovedPairs(first_ordinals[heralds], removed.take(heralds))
+
+def _order_pairs(removed: Rows) -> RemovedPairs:
+    if not len(removed):
+        return RemovedPairs(removed["ordinal"], removed)
+    removed = removed.take(np.lexsort((removed["ordinal"], removed["key"], removed["run"])))
+    is_start = mark_starts(removed["key"]) | mark_starts(removed["run"])
+    first_ordinals = removed["ordinal"][is_start][is_start.cumsum() - 1]
+    (heralds,) = (removed["kind"] == RowKind.HERALD).nonzero()
+    heralds = heralds[first_ordinals[heralds].argsort(kind="stable")]
+    return RemovedPairs(first_ordinals[heralds], removed.take(heralds))
 
 
 def _compute_sort_keys(attempt_ids: Table, slot_count: int, positions: Table) -> Table:

@@ -28,7 +28,7 @@ from qlease.ledger.tables import (
     pack_pair_rows,
 )
 from qlease.protocol.report_codec import PackedReport, read_herald
-from qlease.protocol.reports import NUMBER_BITS
+from qlease.protocol.reports import NUMBER_BITS, Outcome
 from qlease.protocol.versions import RELEASE_0_8_VERSION
 
 # Takes the ascending IDs of newly committed operations, and returns them in another dependency order within each run.
@@ -131,22 +131,22 @@ class ReportJoiner:
 
     def list_revoked_heralds(self, heralds: Rows, now_us: int) -> Rows:
         """List the heralds of revoked runs as discarded by the present entry, and return the others."""
-        for run in sorted((set(heralds["run"].tolist()) - self.live_runs.keys()) & self.runs.keys()):
-            program, is_listed = self.runs[run], heralds["run"] == run
-            listed, heralds = heralds.compress(is_listed), heralds.compress(~is_listed)
-            epoch = program.record.runs[run].epoch
-            program.history.add_revoked_pairs(listed, epoch, now_us, is_confirmed=False)
-        return heralds
+        runs = sorted((set(heralds["run"].tolist()) - self.live_runs.keys()) & self.runs.keys())
+        if not runs:
+            return heralds
+        slots, is_listed = find_values(np.array(runs), heralds["run"])
+        epochs = np.array([self.runs[run].record.runs[run].epoch for run in runs])
+        slots, outcomes = slots[is_listed], np.full(np.count_nonzero(is_listed), Outcome.LEASE_REVOKED)
+        _list_final_pairs(
+            [self.runs[run] for run in runs], epochs, slots, heralds.compress(is_listed), outcomes, now_us
+        )
+        return heralds.compress(~is_listed)
 
     def _list_discards(self, discards: Discards, now_us: int) -> None:
         """Those that belong to no live run are of programs that have left the shard."""
         slots, is_live = find_values(self._frontier.live_runs, discards.heralds["run"])
-        order = is_live.nonzero()[0][slots[is_live].argsort(kind="stable")]
-        slots, outcomes, programs = slots[order], discards.outcomes[order], list(self.live_runs.values())
-        rows = pack_pair_rows(discards.heralds.take(order), self._list_epochs()[slots], now_us, outcomes)
-        for start, end in pairwise([*mark_starts(slots).nonzero()[0].tolist(), len(slots)]):
-            run_rows = rows[PAIR_ROW.size * start : PAIR_ROW.size * end]
-            programs[slots[start]].history.add_final_pairs(run_rows, outcomes[start:end].tolist())
+        heralds, outcomes = discards.heralds.compress(is_live), discards.outcomes[is_live]
+        _list_final_pairs(list(self.live_runs.values()), self._list_epochs(), slots[is_live], heralds, outcomes, now_us)
 
     def _list_format4_discards(self, discards: Discards, now_us: int) -> None:
         """Logs up to format 4 interleave the pairs of a program's live run and of its revoked runs."""
@@ -219,3 +219,15 @@ class ReportJoiner:
                         program.record.history.swap_times += swap_times.tobytes()
                 programs.append(program)
         return programs
+
+
+def _list_final_pairs(
+    programs: list[Program], epochs: Table, slots: Table, heralds: Rows, outcomes: Table, now_us: int
+) -> None:
+    """Give each of `heralds` to the program and the epoch at its index in `slots`, with one pass over them."""
+    order = slots.argsort(kind="stable")
+    slots, outcomes = slots[order], outcomes[order]
+    rows = pack_pair_rows(heralds.take(order), epochs[slots], now_us, outcomes)
+    for start, end in pairwise([*mark_starts(slots).nonzero()[0].tolist(), len(slots)]):
+        run_rows = rows[PAIR_ROW.size * start : PAIR_ROW.size * end]
+        programs[slots[start]].history.add_final_pairs(run_rows, outcomes[start:end].tolist())
