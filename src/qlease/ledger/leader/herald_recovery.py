@@ -84,6 +84,8 @@ class HeraldRecovery:
         # During a change of the cluster map, the copies may be where either layout sends them.
         self.layouts = [state.layout]
         self._schedules: dict[int, _QuerySchedule] = {}
+        # By holder and incarnation, the time before which no push is answered.
+        self._answer_due_ns: dict[tuple[str, int], int] = {}
         self._detour_counts: Counter[str] = Counter()
         # By incarnation, the numbers of the heralds that are listed or that this term has queued.
         self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
@@ -147,10 +149,16 @@ class HeraldRecovery:
             self._detour_counts[holder] += has_detour
 
     def handle_response(self, response: HeraldResponse) -> None:
-        """Answer a push with a query, which fetches the holder's other overdue copies and ends the listed ones."""
+        """Answer a push with a query, which fetches the holder's other overdue copies and ends the listed ones.
+
+        Each push arrives through every replica, and many wait for a stalled leader. One query answers them all.
+        """
         self._accept_response(response)
         if response.is_pushed:
-            first, record = response.copies[0], self._state.record
+            first, record, now_ns = response.copies[0], self._state.record, self._environment.read_clock()
+            if now_ns < self._answer_due_ns.get(key := (response.holder, first.incarnation), now_ns):
+                return
+            self._answer_due_ns[key] = now_ns + PUSH_INTERVAL_NS // 2
             worker, incarnation = record.workers.get(first.worker), first.incarnation
             settled = [] if worker is None else list(worker.listed_heralds.get(incarnation, ()))
             for copy in response.copies:

@@ -47,6 +47,8 @@ DEADLINE_HORIZON_US = 3 * STALL_CHECK_INTERVAL_NS // 1000
 MAX_PLAN_COST = 512
 MIN_PLAN_COST = 16
 PLAN_RESEND_INTERVAL_NS = 300 * MILLISECOND
+# The `Sweep.page_limit` of a leader that is new, or whose steps have been late.
+SLOW_PAGE_LIMIT = 2
 MAX_BACKLOG_BYTES = 64 << 20
 MAX_UNCHECKED_REPORT_COUNT = 128
 MAX_EARLY_REPORT_BYTES = 1 << 16
@@ -115,7 +117,7 @@ class LeaseService:
         self._load_layout()
         self.batcher = ReportBatcher(environment, replica, state)
         self.window = CongestionWindow(state.testbed)
-        replica.propose(encode_command(Sweep(self._timeouts.report_ns // 1000, self.window.run_limit)))
+        replica.propose(encode_command(self._build_sweep(self._timeouts.report_ns)))
         self._started_ns = self._caught_up_ns = self._ticked_ns
         self._first_run = state.next_run
         self._term = LeaderTerm(replica.applied_index, replica.read_log_time())
@@ -261,13 +263,18 @@ class LeaseService:
             self._tick(now_ns, elapsed_ns - stall_ns)
             self._ticked_ns = now_ns
         if now_ns >= self._get_batch_due_ns():
-            self.batcher.propose_batch(Sweep(self._choose_sweep_timeout_ns(now_ns) // 1000, self.window.run_limit))
+            self.batcher.propose_batch(self._build_sweep(self._choose_sweep_timeout_ns(now_ns)))
         due_ns = min(self._ticked_ns + (TICK_NS if state.programs else 40 * TICK_NS), self._get_batch_due_ns())
         return now_ns if self._plans.has_unprepared_runs else due_ns
 
     @property
     def _renewal_interval_ns(self) -> int:
         return compute_renewal_interval_ns(self.batcher.pacing.report_interval_ns)
+
+    def _build_sweep(self, timeout_ns: int) -> Sweep:
+        """Pages can wait, and those of a mass rollback would stall a slow leader for longer than an election."""
+        page_limit = 0 if self.window.is_closed else SLOW_PAGE_LIMIT if self._replica.load_grace_ns else None
+        return Sweep(timeout_ns // 1000, self.window.run_limit, page_limit)
 
     def _choose_sweep_timeout_ns(self, now_ns: int) -> int:
         """Early in a term, only the pairs from before its election can be overdue."""

@@ -72,10 +72,12 @@ class Sweep(msgspec.Struct, tag="Sweep5"):
     """At the end of this entry, finalize pairs older than `timeout_us` and revoke runs with reports that late.
 
     `run_limit` replaces the shard's. Each term begins with a sweep, whose tag earlier releases refuse.
+    From protocol version 10 on, the sweep stores pages of at most `page_limit` programs, if that is set.
     """
 
     timeout_us: int
     run_limit: int | None = None
+    page_limit: int | None = None
 
 
 class Format4Sweep(Sweep, tag="Sweep4"):

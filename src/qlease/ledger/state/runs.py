@@ -41,7 +41,7 @@ POOL_JOIN_INTERVAL_NS = 10 * MILLISECOND
 STALL_TIMEOUT_NS = 5 * SECOND
 REMEMBERED_INCARNATION_COUNT = 8
 MAX_STARTS_PER_SWEEP = 8
-# Encoding a page takes about 1 ms. A starved leader that stores one of every run in one entry is taken for dead.
+# Encoding a page takes 1 to 8 ms. A starved leader that stores one of every run in one entry is taken for dead.
 MAX_PAGED_PROGRAMS_PER_SWEEP = 8
 # A worker that has not stopped the last run may be lost. A restart waits for it this fraction of the report timeout.
 RESTART_DELAY_DIVISOR = 3
@@ -83,6 +83,7 @@ class RunController:
         self._join_interval_us = self._scale_to_us(POOL_JOIN_INTERVAL_NS) if self._is_pooling else 0
         # Set only between `request_sweep` and the end of its entry.
         self._early_timeout_us: int | None = None
+        self._page_limit: int | None = None
         self._set_timeouts()
 
     @property
@@ -131,8 +132,8 @@ class RunController:
         for program in self._record.programs.values():
             program.history.unconfirmed_count = program.history.unconfirmed_count or 0
 
-    def request_sweep(self, timeout_us: int) -> None:
-        self._early_timeout_us = min(timeout_us, self._report_timeout_us)
+    def request_sweep(self, timeout_us: int, page_limit: int | None) -> None:
+        self._early_timeout_us, self._page_limit = min(timeout_us, self._report_timeout_us), page_limit
 
     def postpone_stalls(self, runs: list[int]) -> None:
         for run in self._live_runs.keys() & runs:
@@ -208,7 +209,7 @@ class RunController:
         for program in self._registry.programs.values():
             if worker in program.workers:
                 is_counted = self._layouts.has_controller and program.is_resuming
-                needs_budget = bool(program.record.history.results) and not _is_exempt(program)
+                needs_budget = _needs_page(program)
                 self._roll_back(
                     program, None if is_counted else "worker_change", should_defer=needs_budget and not page_budget
                 )
@@ -257,18 +258,23 @@ class RunController:
         run_count = len(self._live_runs) if program.record.user in user_run_counts else len(user_run_counts)
         return (limit := self._record.run_limit) is None or run_count < limit or _is_exempt(program)
 
-    def _start_deferred_runs(self) -> None:
-        """Prefer the users with the fewest runs, and then the oldest programs."""
+    def _start_deferred_runs(self, page_budget: float) -> None:
+        """Prefer the users with the fewest runs, and then the oldest programs. A start stores the last run's page."""
         programs = list(filter(self._may_restart, filter(self.is_deferred, self._registry.programs.values())))
         for _ in programs[:MAX_STARTS_PER_SWEEP]:
             user_run_counts = self._count_user_runs()
             programs = [
-                item for item in programs if item.record.run is None and self._has_capacity(item, user_run_counts)
+                item
+                for item in programs
+                if item.record.run is None and self._has_capacity(item, user_run_counts)
+                if page_budget > 0 or not _needs_page(item)
             ]
             if not programs:
                 return
             run_counts = [user_run_counts[program.record.user] for program in programs]
-            self._start_run(programs[run_counts.index(min(run_counts))])
+            program = programs[run_counts.index(min(run_counts))]
+            page_budget -= _needs_page(program)
+            self._start_run(program)
 
     def _may_restart(self, program: Program) -> bool:
         if program.last_run is None:
@@ -346,6 +352,10 @@ class RunController:
         # Older logs must replay as they were written.
         user_run_counts, is_format4 = self._count_user_runs(), self._record.run_limit is not None
         page_budget = MAX_PAGED_PROGRAMS_PER_SWEEP if self._layouts.has_controller else math.inf
+        # An entry without a `Sweep` is this late only after a stall.
+        page_limit = self._page_limit if early_timeout_us else 1 if self._record.report_timeout_us else None
+        if has_page_limit := is_release_0_8 and page_limit is not None:
+            page_budget = page_limit or 0
         for program in list(self._registry.programs.values()):
             record = program.record
             if (run := record.run) is not None:
@@ -372,7 +382,11 @@ class RunController:
             if page_budget and (record.history.results or record.history.pairs):
                 page_budget -= program.history.store_full_pages(is_final=is_format4 and not program.is_executing)
             self._registry.store_if_closed(program, now_us)
-        self._start_deferred_runs()
+        self._start_deferred_runs(page_budget if has_page_limit else math.inf)
+
+
+def _needs_page(program: Program) -> bool:
+    return bool(program.record.history.results) and not _is_exempt(program)
 
 
 def _is_exempt(program: Program) -> bool:
