@@ -187,6 +187,19 @@ def test_only_an_entry_before_the_limit_of_a_pair_consumes_it(shard, is_listed, 
     assert len(shard.list_results("a")) == (state == "consumed")
 
 
+def test_sweep_stores_no_more_pages_of_revoked_runs_than_its_limit(shard):
+    shard.apply_entry(commands.encode_command(commands.StartTerm(690_000, True)))
+    for program_id in "abc":
+        shard.send_items(*list_attempt_items(shard.start_program(program_id, executions=100), 0))
+    shard.time_ns += 700 * MILLISECOND
+    for page_limit, stored_count in ((0, 0), (0, 0), (2, 2), (2, 3)):
+        shard.apply_entry(commands.encode_command(commands.Sweep(500_000, 100, page_limit)))
+        records = shard.state.record.programs.values()
+        assert [record.rollback_count for record in records] == [1] * 3
+        assert sum(not record.history.results for record in records) == stored_count
+        shard.time_ns += 250 * MILLISECOND * (not page_limit)
+
+
 @pytest.mark.parametrize("is_same_entry", [True, False])
 def test_second_attempt_of_an_operation_consumes_nothing(shard, is_same_entry):
     run = shard.start_program("a")

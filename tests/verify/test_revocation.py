@@ -6,6 +6,7 @@ import pytest
 
 from qlease.model.program import Submission
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.herald_copies import HeraldResponse
 from qlease.protocol.node import Kind
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
@@ -116,3 +117,24 @@ def test_runs_that_fail_without_a_result_are_restarted_at_doubling_intervals():
     assert 6 <= cluster.get_status(job).rollback_count <= 8
     worker._controller.add_run = add_run
     assert cluster.run_until_done(20 * SECOND) and job.status.state == "completed"
+
+
+def test_pushes_that_waited_for_a_leader_get_one_query():
+    cluster, *_ = start_busy_and_idle_programs()
+    relay, kinds = cluster.simulator.get_node("relay-0-c1"), []
+    copies = [copy for stored in relay.heralds._copies.values() for copy, _ in stored.items.values()]
+    cluster.simulator.interceptor = lambda _, __, payload: kinds.append(payload[0])
+    for _ in range(20):
+        cluster.simulator.get_node(LEADER)._leases.recovery.handle_response(HeraldResponse("relay-0-c1", True, copies))
+    assert kinds == [Kind.HERALD_QUERY]
+
+
+def test_successor_of_a_congested_leader_starts_with_its_window():
+    cluster, *_ = start_busy_and_idle_programs()
+    window = cluster.simulator.get_node(LEADER)._leases.window
+    window.byte_count = window._initial_bytes = 50_000
+    cluster.simulator.run_for(100 * MILLISECOND)
+    cluster.kill_node(LEADER)
+    cluster.simulator.run_for(200 * MILLISECOND)
+    successor = cluster.simulator.get_node(cluster.find_leader(cluster.groups[1]))
+    assert successor._leases.window.byte_count == pytest.approx(50_000, rel=0.05)

@@ -100,6 +100,20 @@ def test_pairs_are_final_in_time_although_each_step_of_a_new_leader_is_slow():
     assert auditor.audit_after_recovery().violations == []
 
 
+@expect_failure("a commit takes several steps of a majority", "assert not late_pairs")
+def test_pairs_are_final_in_time_if_every_step_of_every_replica_is_slow():
+    cluster, auditor = start_long_program()
+    for _ in range(10):
+        for name in cluster.groups[1]:
+            cluster.simulator.pause_node(name, 400 * MILLISECOND)
+        cluster.simulator.run_for(400 * MILLISECOND + MILLISECOND // 20)
+    report = auditor.audit_after_recovery()
+    # The outage monitor takes the pauses for outages. They stand for computation here.
+    auditor._monitors[0]._outages.clear()
+    report.merge(auditor.audit_disks())
+    assert_no_violation(report)
+
+
 @expect_failure("the limit holds a worker's timeout and one election", "assert not late_pairs")
 def test_pairs_of_a_silent_worker_are_final_in_time_through_two_silent_leader_failures():
     report = AuditReport()

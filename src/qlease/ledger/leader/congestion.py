@@ -2,7 +2,8 @@
 
 A *backlog* lasts while the leader holds reports that do not fit the log. If one persists, the leader withdraws its
 grants until it has caught up, which also measures its service rate. It then grants a window that is sized from that
-rate and grows until the next backlog. Workers may be granted less than is committed, so the window is not replicated.
+rate and grows until the next backlog. Workers may be granted less than is committed. A successor starts from the last
+logged window.
 
 P5 does not depend on this module. It prevents the rollbacks with which the sweep would otherwise keep that promise.
 """
@@ -38,18 +39,19 @@ MAX_RUN_LIMIT: Final = 1 << 30
 class CongestionWindow:
     """Lives for one term of leadership. The window is in bytes of reports, of granted and uncommitted operations."""
 
-    def __init__(self, testbed: Testbed) -> None:
+    def __init__(self, testbed: Testbed, byte_count: int | None = None) -> None:
+        """`byte_count` is the previous leader's window. If that was congested, so would its successor be."""
         self._max_backlog_ns, self._cycle_ns, self._growth_period_ns = (
             max(testbed.scale(duration_ns), duration_ns) for duration_ns in (MAX_BACKLOG_NS, CYCLE_NS, GROWTH_PERIOD_NS)
         )
         # The time at which the present backlog began, and the bytes that were applied by then.
         self._backlog_start: tuple[int, int] | None = None
         self._updated_ns = 0
-        self._initial_bytes = self._period_count = 0.0
+        self._initial_bytes, self._period_count = float(byte_count or 0), 0.0
         self.is_closed = False
         # How often the window has reopened, without a whole growth period between two of those times.
         self._close_count = 0
-        self.byte_count: float | None = None
+        self.byte_count: float | None = byte_count
 
     @property
     def is_limited(self) -> bool:

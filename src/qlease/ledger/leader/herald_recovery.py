@@ -83,6 +83,7 @@ class HeraldRecovery:
         self._check_due_us = self._sweep_us = 0
         # During a change of the cluster map, the copies may be where either layout sends them.
         self.layouts = [state.layout]
+        self._holder_groups: dict[int, tuple[list[Layout], list[list[str]]]] = {}
         self._schedules: dict[int, _QuerySchedule] = {}
         # By holder and incarnation, the time before which no push is answered.
         self._answer_due_ns: dict[tuple[str, int], int] = {}
@@ -134,7 +135,7 @@ class HeraldRecovery:
             query.confirmed_incarnation, query.term = record.incarnation, self._term
         payload, is_first = encode_payload(Kind.HERALD_QUERY, query), query_count <= _FIRST_QUERY_COUNT
         followers = [item for item in state.layout.list_ledger_replicas(state.shard) if item != name]
-        holders = sorted(set[str]().union(*(_list_holders(layout, worker) for layout in self.layouts)))
+        holders = sorted(set[str]().union(*self._list_holder_groups(worker)))
         for index, holder in enumerate(holders):
             if holder == name:
                 for response in self._store.answer_query(query):
@@ -185,7 +186,7 @@ class HeraldRecovery:
             # The query of an earlier leader may have omitted heralds that it failed to commit.
             if schedule.incarnation == confirmation.incarnation and confirmation.term == self._term:
                 schedule.confirmed_us[holder] = max(schedule.confirmed_us[holder], confirmation.before_us)
-                groups = filter(None, (_list_holders(layout, worker) for layout in self.layouts))
+                groups = self._list_holder_groups(worker)
                 times_us = (sorted(schedule.confirmed_us[name] for name in group) for group in groups)
                 before_us = min((items[-count_majority(len(items))] for items in times_us), default=0)
                 if before_us > schedule.proposed_us:
@@ -247,6 +248,13 @@ class HeraldRecovery:
             item for layout in self.layouts for item in (layout.controller, *layout.regional_controllers)
         }
 
+    def _list_holder_groups(self, worker: int) -> list[list[str]]:
+        """Return the relays of `worker` in each of `layouts`. Finding them takes longer than handling a response."""
+        if (cached := self._holder_groups.get(worker)) is None or cached[0] is not self.layouts:
+            groups = [list_candidates(layout, worker) for layout in self.layouts if worker < layout.worker_count]
+            cached = self._holder_groups[worker] = self.layouts, groups
+        return cached[1]
+
     def _merge_numbers(self, worker: int, incarnation: int) -> list[int]:
         """Add the listed heralds of `incarnation` to its known ones, and return those."""
         numbers, record = self._known_numbers[incarnation], self._state.record.workers.get(worker)
@@ -254,7 +262,3 @@ class HeraldRecovery:
         for start, stop in zip(listed[::2], listed[1::2], strict=True):
             add_range(numbers, start, stop)
         return numbers
-
-
-def _list_holders(layout: Layout, worker: int) -> list[str]:
-    return list_candidates(layout, worker) if worker < layout.worker_count else []

@@ -116,7 +116,7 @@ class LeaseService:
         self._unreported_workers: dict[int, set[int]] = {}
         self._load_layout()
         self.batcher = ReportBatcher(environment, replica, state)
-        self.window = CongestionWindow(state.testbed)
+        self.window = CongestionWindow(state.testbed, state.record.window_bytes or None)
         replica.propose(encode_command(self._build_sweep(self._timeouts.report_ns)))
         self._started_ns = self._caught_up_ns = self._ticked_ns
         self._first_run = state.next_run
@@ -274,7 +274,8 @@ class LeaseService:
     def _build_sweep(self, timeout_ns: int) -> Sweep:
         """Pages can wait, and those of a mass rollback would stall a slow leader for longer than an election."""
         page_limit = 0 if self.window.is_closed else SLOW_PAGE_LIMIT if self._replica.load_grace_ns else None
-        return Sweep(timeout_ns // 1000, self.window.run_limit, page_limit)
+        window_bytes = None if self.window.byte_count is None else int(self.window.byte_count) + 1
+        return Sweep(timeout_ns // 1000, self.window.run_limit, page_limit, window_bytes)
 
     def _choose_sweep_timeout_ns(self, now_ns: int) -> int:
         """Early in a term, only the pairs from before its election can be overdue."""

@@ -72,12 +72,14 @@ class Sweep(msgspec.Struct, tag="Sweep5"):
     """At the end of this entry, finalize pairs older than `timeout_us` and revoke runs with reports that late.
 
     `run_limit` replaces the shard's. Each term begins with a sweep, whose tag earlier releases refuse.
-    From protocol version 10 on, the sweep stores pages of at most `page_limit` programs, if that is set.
+    From protocol version 10 on, the sweep stores pages of at most `page_limit` programs, if that is set,
+    and `window_bytes`, the congestion window, is kept for the next leader.
     """
 
     timeout_us: int
     run_limit: int | None = None
     page_limit: int | None = None
+    window_bytes: int | None = None
 
 
 class Format4Sweep(Sweep, tag="Sweep4"):

@@ -266,8 +266,7 @@ class LedgerState:
                 self._runs.join_reports()
                 self._runs.set_incarnation(command.worker, command.incarnation)
             case commands.Sweep():
-                self.record.run_limit = command.run_limit
-                self._runs.request_sweep(command.timeout_us, command.page_limit)
+                self._runs.request_sweep(command)
             case ledger_api.SetRetention():
                 if command.version >= self.record.retention_version:
                     self.record.retention_s, self.record.retention_version = command.retention_s, command.version

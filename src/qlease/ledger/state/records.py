@@ -234,5 +234,7 @@ class ShardRecord(msgspec.Struct):
     # It changes with the archive's rows, and is 0 while there are none.
     archive_revision: int = 0
     lost_programs: list[LostProgram] = []
+    # That of the last `Sweep`. It needs `RELEASE_0_8_VERSION`.
+    window_bytes: int | msgspec.UnsetType = msgspec.UNSET
     # By controller, the `before_us` of its last `ConfirmHeralds`. It needs `RELEASE_0_8_VERSION`.
     confirmed_herald_us: dict[int, int] | msgspec.UnsetType = msgspec.UNSET

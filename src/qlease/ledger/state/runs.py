@@ -21,6 +21,7 @@ from typing import Literal
 import msgspec
 
 from qlease.ledger.finality import REPORT_TIMEOUT_NS
+from qlease.ledger.state.commands import Sweep
 from qlease.ledger.state.joining import CommitOrder, ReportJoiner
 from qlease.ledger.state.layouts import ShardLayouts
 from qlease.ledger.state.program import Program
@@ -132,8 +133,11 @@ class RunController:
         for program in self._record.programs.values():
             program.history.unconfirmed_count = program.history.unconfirmed_count or 0
 
-    def request_sweep(self, timeout_us: int, page_limit: int | None) -> None:
-        self._early_timeout_us, self._page_limit = min(timeout_us, self._report_timeout_us), page_limit
+    def request_sweep(self, command: Sweep) -> None:
+        self._record.run_limit = command.run_limit
+        self._early_timeout_us, self._page_limit = min(command.timeout_us, self._report_timeout_us), command.page_limit
+        if self._is_release_0_8:
+            self._record.window_bytes = command.window_bytes or msgspec.UNSET
 
     def postpone_stalls(self, runs: list[int]) -> None:
         for run in self._live_runs.keys() & runs:
@@ -352,8 +356,8 @@ class RunController:
         # Older logs must replay as they were written.
         user_run_counts, is_format4 = self._count_user_runs(), self._record.run_limit is not None
         page_budget = MAX_PAGED_PROGRAMS_PER_SWEEP if self._layouts.has_controller else math.inf
-        # An entry without a `Sweep` is this late only after a stall.
-        page_limit = self._page_limit if early_timeout_us else 1 if self._record.report_timeout_us else None
+        # An entry without a `Sweep` sweeps only after a stall.
+        page_limit = self._page_limit if early_timeout_us else 0 if self._record.report_timeout_us else None
         if has_page_limit := is_release_0_8 and page_limit is not None:
             page_budget = page_limit or 0
         for program in list(self._registry.programs.values()):
