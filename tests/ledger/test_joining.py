@@ -24,6 +24,7 @@ from qlease.model.program import Placement, Submission
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol import ledger_api as api
+from qlease.protocol.layout_history import AdoptLayout, fix_layout
 from qlease.protocol.program_codec import encode_program
 from qlease.protocol.report_codec import encode_report, pack_report
 from qlease.protocol.reports import (
@@ -188,7 +189,9 @@ def test_only_an_entry_before_the_limit_of_a_pair_consumes_it(shard, is_listed, 
 
 
 def test_sweep_stores_no_more_pages_of_revoked_runs_than_its_limit(shard):
-    shard.apply_entry(commands.encode_command(commands.StartTerm(690_000, True)))
+    shard.apply_entry(
+        *map(commands.encode_command, (AdoptLayout(fix_layout(LAYOUT)), commands.StartTerm(690_000, True)))
+    )
     for program_id in "abc":
         shard.send_items(*list_attempt_items(shard.start_program(program_id, executions=100), 0))
     shard.time_ns += 700 * MILLISECOND

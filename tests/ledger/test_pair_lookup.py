@@ -38,7 +38,6 @@ def test_unreported_herald_is_final_within_the_limit_and_stays_so(fault):
     cluster.simulator.run_for(60 * MILLISECOND)
     for name in cluster.layout.list_relays():
         cluster.kill_node(name)
-        cluster.start_node(name)
     cluster.kill_node("worker-0") if fault == "kill" else cluster.simulator.pause_node("worker-0", 3 * SECOND)
     heal_partition()
     records = [decode_trace(encoded) for encoded, _, _ in cluster.traces]
@@ -51,8 +50,8 @@ def test_unreported_herald_is_final_within_the_limit_and_stays_so(fault):
     assert unreported and "live" not in {pair.state for pair in pairs}
     assert {(pair.reason, pair.finalized_at) for pair in unreported} == {("lease_revoked", None)}
     assert all(pair.id.startswith(revocation.id_prefix) for pair in unreported)
-    if fault == "kill":
-        cluster.start_node("worker-0")
+    for name in cluster.layout.list_relays() + ["worker-0"] * (fault == "kill"):
+        cluster.start_node(name)
     assert auditor.audit_after_recovery().list_unexplained_violations() == []
     page = read_page(cluster, job)
     for pair in pairs:

@@ -46,7 +46,7 @@ class CongestionWindow:
         )
         # The time at which the present backlog began, and the bytes that were applied by then.
         self._backlog_start: tuple[int, int] | None = None
-        self._updated_ns = 0
+        self._updated_ns: int | None = None
         self._initial_bytes, self._period_count = float(byte_count or 0), 0.0
         self.is_closed = False
         # How often the window has reopened, without a whole growth period between two of those times.
@@ -73,7 +73,7 @@ class CongestionWindow:
 
         `backlog_ns` is the time that the backlog will take. Its excess over the limit counts as already elapsed.
         """
-        was_closed, elapsed_ns, self._updated_ns = self.is_closed, now_ns - self._updated_ns, now_ns
+        was_closed, elapsed_ns, self._updated_ns = self.is_closed, now_ns - (self._updated_ns or now_ns), now_ns
         if has_backlog:
             self._backlog_start = self._backlog_start or (now_ns, applied_bytes)
             duration_ns = now_ns - self._backlog_start[0] + max(backlog_ns - self._max_backlog_ns, 0)
