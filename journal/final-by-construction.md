@@ -37,3 +37,24 @@ A confirmation names the leader's term, because a query omits the heralds that i
 
 In the simulator, with the reports of a controller or an executor lost for 1.1 s, a program in a `delay` had 2 rollbacks and now has none. A run whose grant was 1 s late had 1, and now none.
 A run that fails at once was restarted 165 times in 5 s, and now 7 times.
+
+## What no protocol can keep
+
+P3 lets a final state be shown only once a majority has synced it. Let a pair be heralded at time 0, with the limit L.
+
+1. **No timely majority.** Some replica must learn of the herald, and a majority must then store the decision. Delay every message between replicas, or every write, or every step of all but a minority, by more than L.
+   No majority has the decision at L, although every replica runs and is connected. Deciding before the herald does not help: the pair would have to be discarded before its use is known, or consumed before it exists.
+   A limit on load does not help either, because the slowdown can begin after the grant and has no bound.
+2. **Successive elections.** A silent leader cannot be told from a slow one, so its followers wait for some time T before another may commit. Stop each leader just before it sends its entry, and resume the previous one.
+   A majority runs at all times, and nothing commits for n times T. With a timeout of T above L, one election suffices. A shorter T only raises the n that is needed, and deposes leaders that stall.
+   A protocol without a leader has the same executions, by the impossibility of consensus in bounded time with one faulty process and unknown delays.
+3. **No record in reach.** While the controller and a majority of its relays are down or cut off, an execution with a herald and one without look alike to the shard. It discards the ID in time, and lists the pair afterwards.
+
+In all three the log still determines the state: the first entry after L expires the pair. Only its `finalized_at` is late.
+
+A saturated leader is not covered by this argument, because a lower load would keep its commits timely. That is [open](bugs/saturated-shard-late-pairs.md).
+
+## Stall detectors
+
+I unified none. The shard's stall timeout finds a lost message, the leader's `StallGuard` excuses slow physics, and the catalog restarts a run whose pair lifetime makes that timeout too long.
+The catalog's restart could go once the shard's timeout no longer grows with the lifetime, but version 9's entries still need it.

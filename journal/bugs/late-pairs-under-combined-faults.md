@@ -64,3 +64,4 @@ It was listed as "a worker loses 30% of its packets while a coordinator restarts
 a lossy network affects every path; the log now says so. A trace of the replicas showed 30% loss, and half of all messages delayed by up to 400 ms, between the two that
 remained. The leader failed at 1.18 s, the pre-vote succeeded at 1.84 s, and the first entry committed at 2.01 s. So no majority was timely, as in
 `test_pairs_are_final_in_time_through_an_election_on_slow_links`. The listed scenario is now a test of its own, and passes.
+The real one is the expected failure `test_pairs_are_final_in_time_if_the_leader_fails_while_every_path_loses_and_delays_messages`; 11 of its 12 schedules have late pairs.

@@ -118,6 +118,23 @@ def test_pairs_are_final_in_time_through_an_election_on_slow_links():
     check_recovery(auditor)
 
 
+@expect_failure("no majority is timely", LATE)
+def test_pairs_are_final_in_time_if_the_leader_fails_while_every_path_loses_and_delays_messages():
+    """Most of these schedules have a late pair, so no change of timing decides the result."""
+    report = AuditReport()
+    for seed in range(12):
+        auditor = start_program(cluster := create_cluster(seed=seed))
+        cluster.simulator.network_faults = NetworkFaults(0.3, 0.05, 0.5, 400 * MILLISECOND)
+        cluster.simulator.run_for(400 * MILLISECOND)
+        restart_nodes(cluster, [cluster.find_leader(cluster.groups[1]) or cluster.groups[1][0]], downtime_ms=1500)
+        cluster.simulator.network_faults = None
+        cluster.cancel(cluster.jobs[0])
+        report.merge(auditor.audit_after_recovery().omit_explained_violations())
+        if not report.is_clean:
+            break
+    assert_no_violation(report)
+
+
 def test_pairs_are_final_in_time_through_elections_and_a_restart_with_one_slow_disk():
     """The disk recovers before or during the election."""
     report = AuditReport()

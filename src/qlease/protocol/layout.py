@@ -56,7 +56,7 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True)
         """The testbed that users see, and that programs are compiled for."""
         return self.declared_testbed or self.testbed
 
-    @property
+    @functools.cached_property
     def worker_count(self) -> int:
         return 1 + max(self.processor_workers + self.link_workers)
 
