@@ -19,6 +19,8 @@ and two ways to say that they are points. `Min`, `Max` and `Count` in a label co
 | Exact minima and maxima, and 1% only for cells of up to four decimals | 12, among them the grid of 3 by 3 |
 | **One statistic for a whole row, and another for each row** | 3: the scans 1, 2, 3 and 0, 1, 2, 3 and their multiples, whose last point is the sum |
 
-**Remaining.** A row without a label that only repeats values, such as the maxima, runs. That file equals a grid byte for byte, so refusing it would refuse every grid. So does a summary with an unknown word among other words.
+A tester found that one unknown statistic, such as a count after the sums, admitted the whole block. Half of its rows may now be unknown. A doubling scan of rounded values, such as 0.01 to 1.28, is also refused, because it ends within 1% of the sum.
+
+**Remaining.** A row without a label that only repeats values, such as the maxima, runs. That file equals a grid byte for byte, so refusing it would refuse every grid. So does a single row with another statistic, and a summary with an unknown word among other words.
 
 **Tests.** `test_summary_row_is_refused_with_its_label` and `test_row_with_the_statistics_of_the_others_is_refused` in `tests/client/test_bindings_files.py`.

@@ -222,3 +222,11 @@ def test_row_of_maxima_without_a_label_is_no_point(tmp_path):
     (tmp_path / "points").write_text("a,b\n1,1\n1,5\n2,1\n2,5\n")
     point_count = build_batch_submission(SOURCE, tmp_path / "points").point_count
     assert point_count == 3
+
+
+@pytest.mark.parametrize("names", [["sum", "count"], ["count", "mean", "std", "skew"], ["mean", "sem", "max"]])
+def test_block_of_statistics_from_pandas_is_refused(tmp_path, names):
+    points = pd.DataFrame({"a": [0.1, 0.4, 0.9, 1.6, 2.7], "b": [1.0, 3.0, 2.0, 8.0, 5.0]})
+    pd.concat([points, points.agg(names)]).to_csv(tmp_path / "points", index=False)
+    with pytest.raises(qlease.InvalidInputError, match="point 5 has no label"):
+        build_batch_submission(SOURCE, tmp_path / "points")

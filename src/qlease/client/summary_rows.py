@@ -1,5 +1,6 @@
 """Finds the row of totals or averages that a spreadsheet or pandas adds to a table of points."""
 
+import itertools
 import re
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -16,25 +17,27 @@ _SUMMARY_WORDS = (
     r"|итого?|всего|сумма|合計|合计|总计|総計|集計|汇总|平均|합계"
 )
 _SUMMARY_LABEL = re.compile(rf"\W*(?:{_SUMMARY_WORDS})\W*", re.IGNORECASE)
-_SUMMARY_WORD = re.compile(rf"\b(?:{_SUMMARY_WORDS}|all|overall|min(?:imum)?|max(?:imum)?|count)\b", re.IGNORECASE)
+_SUMMARY_WORD = re.compile(
+    rf"\b(?:{_SUMMARY_WORDS}|all|overall|min(?:imum)?|max(?:imum)?|count|var(?:iance)?)\b", re.IGNORECASE
+)
 # A spreadsheet saves its cells as it has rounded them: to a few decimals, or to six digits or more.
 _MAX_ROUNDED_DECIMALS = 4
 _ROUNDED_TOLERANCE = 0.01
 _UNROUNDED_TOLERANCE = 1e-4
 _MAX_SUMMARY_ROW_COUNT = 8
+_MIXED_STATISTIC = "sum or mean"
 
 _Floats = NDArray[np.float64]
-_Statistics = dict[str, Callable[..., Any]]
-_UNLABELED_STATISTICS: _Statistics = {
+_STATISTICS: dict[str, Callable[..., Any]] = {
     "sum": np.sum,
     "mean": np.mean,
     "standard deviation": partial(np.std, ddof=1),
+    "variance": partial(np.var, ddof=1),
     "minimum": np.min,
     "maximum": np.max,
     "median": np.median,
+    "count": np.size,
 }
-# The last point of the scan 0, 1, 2, ... is the count of the others.
-_LABELED_STATISTICS: _Statistics = _UNLABELED_STATISTICS | {"count": np.size}
 
 
 def check_summary_rows(
@@ -57,7 +60,7 @@ def check_summary_rows(
         return
     for texts in columns:
         for point in _list_unusual_labels(texts[: len(rows)]):
-            if names := _match_statistics(rows[:point], rows[point], _LABELED_STATISTICS):
+            if names := _match_statistics(rows[:point], rows[point]):
                 raise InvalidInputError(
                     f"point {point} is labeled {texts[point]!r:.40}, and has the {names[0]} of the rows above it; "
                     "remove that row, or change its label if it is a point"
@@ -65,16 +68,28 @@ def check_summary_rows(
     for point in range(len(rows) - 1, len(rows) - 1 - _MAX_SUMMARY_ROW_COUNT * is_table, -1):
         if point < 2 or any(map(str.isalpha, "".join(text for texts in columns for text in texts[point : point + 1]))):
             return
-        matches = [_match_statistics(rows[:point], row, _UNLABELED_STATISTICS) for row in rows[point:]]
-        # The last rows of a grid or of a repeated scan also have statistics of the others, but only earlier values.
-        has_new_value = not all(np.isin(column[point:], column[:point]).all() for column in rows.T)
-        is_mean = len(matches) == 1 and "mean" in matches[0] and np.ptp(rows, axis=0).any()
-        if all(matches) and len(set(map(tuple, matches))) == len(matches) and (has_new_value or is_mean):
+        if name := _find_block_statistic(rows[:point], rows[point:]):
             raise InvalidInputError(
-                f"point {point} has no label, and has the {matches[0][0]} of the rows above it, so it may be a "
+                f"point {point} has no label, and has the {name} of the rows above it, so it may be a "
                 "summary; remove that row. If it is a point, name every row in a column of text, or write the file as "
                 'JSON lists, like {"theta": [1, 2, 3]}'
             )
+
+
+def _find_block_statistic(points: _Floats, block: _Floats) -> str | None:
+    """Return the statistic of `points` in the first row of `block`, if that block of last rows looks like a summary.
+
+    Grids, repeated scans and the scan 0, 1, 2, ... also end with statistics, but a count, a variance or old values.
+    """
+    matches = [_match_statistics(points, row) for row in block]
+    matches = [[] if names == [_MIXED_STATISTIC] and len(block) > 1 else names for names in matches]
+    is_new = ~np.all([np.isin(cells, column) for cells, column in zip(block.T, points.T, strict=True)], axis=0)
+    is_computed = any(set(names) - {"count", "variance"} for names in itertools.compress(matches, is_new))
+    is_mean = len(block) == 1 and "mean" in matches[0] and np.ptp(points, axis=0).any()
+    # Other rows may have statistics that are unknown here, but no two rows have the same one.
+    known = list(filter(None, map(tuple, matches)))
+    is_block = len(set(known)) == len(known) >= len(block) / 2 and len(known) >= min(len(block), 2)
+    return matches[0][0] if matches[0] and is_block and (is_computed or is_mean) else None
 
 
 def _list_unusual_labels(texts: list[str]) -> list[int]:
@@ -90,8 +105,8 @@ def _list_unusual_labels(texts: list[str]) -> list[int]:
     return points
 
 
-def _match_statistics(rows: _Floats, row: _Floats, statistics: _Statistics) -> list[str]:
-    """Return the `statistics` of `rows` that equal `row`. A row of totals may have sums in some columns and means."""
+def _match_statistics(rows: _Floats, row: _Floats) -> list[str]:
+    """Return the statistics of `rows` that equal `row`. A row of totals may have both sums and means."""
     if len(rows) < 2:
         return []
     with np.errstate(all="ignore"):
@@ -99,7 +114,7 @@ def _match_statistics(rows: _Floats, row: _Floats, statistics: _Statistics) -> l
         tolerances = np.maximum(abs(row) * np.where(is_rounded, _ROUNDED_TOLERANCE, _UNROUNDED_TOLERANCE), 1e-9)
         is_equal = {
             name: abs(row - compute(rows, axis=0)) <= tolerances * (compute not in (np.min, np.max))
-            for name, compute in statistics.items()
+            for name, compute in _STATISTICS.items()
         }
-    is_equal["sum or mean"] = is_equal["sum"] | is_equal["mean"]
+    is_equal[_MIXED_STATISTIC] = is_equal["sum"] | is_equal["mean"]
     return [name for name, columns in is_equal.items() if columns.all()]

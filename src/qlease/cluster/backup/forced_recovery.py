@@ -30,8 +30,6 @@ from qlease.storage.superblock import LEGACY_HISTORY, StartAction, draw_id
 START_TIMEOUT_S: Final = 120.0
 ORDER_TIMEOUT_S: Final = 30.0
 NODE_START_TIMEOUT_S: Final = 10.0
-# A replica of another host that accepts connections but misses queries is left out only after this long.
-SLOW_REPLICA_TIMEOUT_S: Final = 30.0
 # A salvage copies every record of the replica. The command can be repeated after this timeout.
 SALVAGE_TIMEOUT_S: Final = 3600.0
 POLL_INTERVAL_S: Final = 0.1
@@ -121,15 +119,17 @@ def _wait_for_running_replicas(cluster: ClusterHandle, group: Sequence[str]) -> 
             history_ids = (item.parent_history_id or item.history_id for item in statuses.values() if not item.is_blank)
             verdict = Verdict("verified", history_id=next(history_ids, LEGACY_HISTORY))
             IdentityChecker(cluster.directory, cluster.config).apply_verdict(name, verdict)
-        running_names = [name for name in silent_names if name in processes and processes[name].pid]
-        waited_s = time.monotonic() - started_at
-        remote_addresses = (cluster.config.addresses[name] for name in silent_names if name not in processes)
-        if not running_names and (waited_s >= SLOW_REPLICA_TIMEOUT_S or not any(map(_is_listening, remote_addresses))):
+        running_names = [
+            name
+            for name in silent_names
+            if (processes[name].pid if name in processes else _is_listening(cluster.config.addresses[name]))
+        ]
+        if not running_names:
             return statuses
-        if running_names and waited_s > START_TIMEOUT_S:
+        if time.monotonic() - started_at > START_TIMEOUT_S:
             raise ConflictError(
                 f"{running_names[0]} runs but does not answer, and may have the most recent log. Repeat this once it "
-                "has started, or after `cluster stop-node`"
+                "has started, or after `cluster stop-node` on its host"
             )
         time.sleep(POLL_INTERVAL_S)
 
