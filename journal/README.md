@@ -55,6 +55,9 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [Final states that clients can read](commit-times.md)
 - [Final states within a second on slow hosts](finality.md)
 - [Final states in time under a slow leader](slow-leaders.md)
+- [A small program waits for no interval](prompt-reports.md)
+- [Followers forward a loaded leader's entries](forwarded-replication.md)
+- [Load and changes of leader](load-and-elections.md)
 - [Final states by construction](final-by-construction.md)
 - [Heralds of a lost worker](lost-heralds.md)
 - [Copies before heralds](herald-copies.md)

@@ -23,6 +23,6 @@ It is off for three voters, for an idle group, and for replicas that share a dis
 ## Result
 
 In the model of `reference` with 4 shards, a leader sends 3.1 MB/s of consensus messages at 30,300 operations/s, where it sent 7.2 at 35,000 and 6.4 at a similar load on `xlarge`. The model charges nothing for a byte,
-so the gain in CPU time is not measured. The loss of one forwarder delays no commit, and that of both delays one by about 80 ms.
+so the gain in CPU time is not measured. On 400 hosts, three leaders sent 3.4 MB/s at 7,600 operations/s each, against 5.4 MB/s at 5,400 without forwarding. The loss of one forwarder delays no commit, and that of both delays one by about 80 ms.
 
 A cut between a forwarder and its recipient makes the leader alternate between both ways every 100 ms or so. The recipient stays current, and the leader's bytes are at most those without forwarding.

@@ -33,7 +33,7 @@ A takeover for slow commits begins at about 190 ms, so there is nothing to gain 
 My first separate step for heartbeats followed every long step, and cost an overloaded leader 5% of its goodput. The second followed every late step, which halved the commits of a leader whose steps are all late, and made pairs late.
 It now follows only a timely one.
 
-None of this is measured on real hosts yet.
+One run of 60 s on 400 hosts had these changes, except for the least grace. Its leaders were 81% busy, and it had 22 elections: 16 for slow commits, 5 after a silence and one return. Many other things had changed too.
 
 ## An overloaded leader
 
@@ -51,6 +51,20 @@ The leader now reports each user's backlog in its own time, and admission refuse
 
 ## A failover near saturation
 
-In the model of `service`, runs resume 0.22 to 0.38 s after a leader's power failure while leaders are 46 to 60% busy, without a rollback. That was so before these changes too.
-At 70 to 80%, about two thirds of the runs roll back, before and after. The oldest unapplied herald is then up to 525 ms old when the new leader is ready, and its sweeps allow 690 ms.
-In one trace it applied 450 kB of a backlog of 1.5 MB in its first 600 ms, because it starts with 8 KiB, and its estimate of its speed includes the other commands of those entries.
+In the model of `service`, runs resume 0.22 to 0.38 s after a leader's power failure while leaders are 46 to 60% busy and need no grace, without a rollback. That was so before these changes too.
+With the longest grace, the oldest unapplied herald is 525 ms old when the new leader is ready, and its sweeps allow 690 ms. In one trace it applied 450 kB of a backlog of 1.5 MB in its first 600 ms.
+
+For these trials I gave the leader's functions fixed costs, forced the longest grace, and failed the leaders of four shards with about 33 runs. Each cell is one seed, with the runs that were rolled back.
+
+| Option | 64% busy | 73% | 81% |
+|---|---|---|---|
+| A new leader starts with 8 KiB of reports | 8 | 29 | 36 |
+| With 128 KiB | 0 | 15 | 29 |
+| And the longer timeout of a new term lasts 1.2 s | 0 | 15 | |
+| And it is 815 ms | 0 | 13 | 20 |
+| **Half of what its predecessor's speed allows, up to 128 KiB** | 0, 0, 6 | 24, 20 | 39 |
+
+The longer timeouts gain too little for their share of P5's second. In about half of the trials, a follower then replaced one of the new leaders for its slow first commits. A loaded leader now has 1.5 s to catch up, and none of four trials had a second election.
+
+**What stands in the way.** At 64% the median run resumes after 0.42 to 0.51 s and the last after 0.55 to 0.72 s, of which 0.33 s are the election. Above about 70%, a successor cannot apply the backlog beside its other work in time.
+Only more shards lower that share.

@@ -8,10 +8,11 @@ import pytest
 from qlease.ledger.state.intake import ReportIntake
 from qlease.model.time_units import SECOND
 from qlease.protocol.report_codec import ROW
+from qlease.raft.leader import Leader
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
-from tests.verify.harness import build_line_testbed, use_longest_report_interval
+from tests.verify.harness import build_line_testbed, submit_mirror_program, use_longest_report_interval
 
 # The remote operations per second that the leader joins with its whole core. The links make five times as many.
 CAPACITY = 400
@@ -20,7 +21,7 @@ PEAK_GOODPUT = 0.95 * CAPACITY
 OVERLOAD_S, RECOVERY_S = 10, 5
 
 
-def create_slow_cluster(monkeypatch):
+def create_slow_cluster(monkeypatch, capacity=CAPACITY):
     use_longest_report_interval(monkeypatch)
     cluster = SimulatedCluster(build_layout(build_line_testbed(8), 2, True, coordinator_count=3))
     assert cluster.wait_until_ready()
@@ -28,8 +29,8 @@ def create_slow_cluster(monkeypatch):
 
     def apply_report_slowly(intake, report):
         for name in cluster.groups[1]:
-            if intake is simulator.get_node(name).state._intake:
-                simulator.hosts[name].process.local_time_ns += len(report.rows) * SECOND // (3 * ROW.size * CAPACITY)
+            if (node := simulator.get_node(name)) and intake is node.state._intake:
+                simulator.hosts[name].process.local_time_ns += len(report.rows) * SECOND // (3 * ROW.size * capacity)
         apply_report(intake, report)
 
     monkeypatch.setattr(ReportIntake, "apply_report", apply_report_slowly)
@@ -73,3 +74,19 @@ def test_flood_of_one_user_gets_no_other_user_refused(monkeypatch):
     jobs = submit_arrivals(cluster, 10, 0.1, 6, choose_any_user)
     cluster.simulator.run_for(7 * SECOND)
     assert any(job.refusal for job in flood) and not any(job.refusal for job in jobs)
+
+
+def test_runs_resume_within_half_a_second_of_the_power_failure_of_a_busy_leader(monkeypatch):
+    """Joining takes half of each leader's core, and the followers wait for the longest grace."""
+    cluster = create_slow_cluster(monkeypatch, capacity=4000)
+    for first in (0, 2, 4, 6):
+        submit_mirror_program(cluster, (first, first + 1), gate_count=200, executions=20)
+    monkeypatch.setattr(Leader, "announced_grace_ns", property(lambda leader: leader._member.max_load_grace_ns))
+    cluster.simulator.run_for(SECOND)
+    cluster.crash_node(cluster.find_leader(cluster.groups[1]))
+    successor = cluster.simulator.get_node("ledger-0-c1")
+    failed_us = successor.replica.read_log_time() // 1000
+    cluster.simulator.run_for(SECOND // 2)
+    assert [program.record.progress_us > failed_us for program in successor.state.live_runs.values()] == [True] * 4
+    cluster.simulator.run_for(SECOND)
+    assert successor.state.count_events()["rollbacks"] == 0 and successor.replica.election_counts == {"silence": 1}

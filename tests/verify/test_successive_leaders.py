@@ -64,7 +64,7 @@ def start_loaded_program(monkeypatch):
 
 def test_recurring_long_step_of_a_loaded_leader_causes_no_election(monkeypatch):
     cluster, _ = start_loaded_program(monkeypatch)
-    stall_node(cluster, LEADER, 110)
+    stall_node(cluster, LEADER, 170)
     # Without load, the grace for that step would have ended by now.
     cluster.simulator.run_for(4 * SECOND)
     stall_node(cluster, LEADER, 250)

@@ -35,6 +35,8 @@ _LATENESS_FACTOR: Final = 4
 _LATENESS_HALF_LIFE_FACTOR: Final = 15
 # While the load lasts, such steps recur, so the announced grace remembers them this many times longer.
 _LOADED_MEMORY_FACTOR: Final = 30
+# And it covers a lateness of this share of the election timeout, because a loaded leader's heartbeats are rarer.
+_MIN_LOADED_LATENESS_SHARE: Final = 0.4
 # A commit that has waited for the election timeout divided by this is blocked. The voters that lack it then get more
 # heartbeats, and detached entries if they are far behind.
 _COMMIT_WAIT_DIVISOR: Final = 2
@@ -162,8 +164,11 @@ class Leader:
         half_life_count = (now_ns - self._replicated_ns) / _LATENESS_HALF_LIFE_FACTOR / self._member.election_timeout_ns
         lateness_ns = min(now_ns - self._due_ns, self._member.election_timeout_ns)
         self._lateness_ns, self._replicated_ns = max(self._lateness_ns * 0.5**half_life_count, lateness_ns), now_ns
+        min_lateness_ns = _MIN_LOADED_LATENESS_SHARE * self._member.election_timeout_ns
         remembered_ns = self._loaded_lateness_ns * 0.5 ** (half_life_count / _LOADED_MEMORY_FACTOR)
-        self._loaded_lateness_ns = max(remembered_ns, lateness_ns) * self._member.load.is_loaded(now_ns)
+        self._loaded_lateness_ns = max(remembered_ns, lateness_ns, min_lateness_ns) * self._member.load.is_loaded(
+            now_ns
+        )
         self._change_members(now_ns)
         if self._has_batch() and now_ns >= self._batch_ns:
             self._append_batch(now_ns)

@@ -390,7 +390,8 @@ class Replica(Member):
                 if (delta := deltas.adopt_delta()) is not None:
                     # A restart would apply these entries.
                     self._snapshotter.apply_time_ns += delta.apply_time_ns
-                    self.load.add_apply_time(start_ns, delta.apply_time_ns)
+                    byte_count = log.count_bytes(delta.base_index, delta.index)
+                    self.load.add_apply_time(start_ns, delta.apply_time_ns, byte_count)
                     return applier.applied_index < log.applicable_index
                 if deltas.is_waiting(start_ns):
                     return False
@@ -402,7 +403,7 @@ class Replica(Member):
             byte_count = log.count_bytes(index - 1, index)
             # The limit keeps a pause of the process out of the estimate.
             self.apply_cost.add_entry(byte_count, min(duration_ns, self.election_timeout_ns))
-            self.load.add_apply_time(start_ns, min(duration_ns, self.election_timeout_ns // 2))
+            self.load.add_apply_time(start_ns, min(duration_ns, self.election_timeout_ns // 2), byte_count)
             if self._leader is not None:
                 if self._leader.deltas is not None:
                     self._leader.deltas.add_entry(start_ns, byte_count, duration_ns, grace_ns)

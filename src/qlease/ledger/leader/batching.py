@@ -24,8 +24,10 @@ MAX_BATCH_BYTES: Final = 1 << 20
 LATE_BATCH_SHARE: Final = 3 / 8
 # Whatever the measured speed, at most this many full entries precede a command. The speed can fall at any time.
 MAX_UNAPPLIED_BATCH_COUNT: Final = 3
-# The limit on unapplied reports until a new leader has measured its speed.
+# Until a new leader has measured its speed, the limit on unapplied reports is half of what its predecessor's speed
+# allows, within this range. Its host may be much slower.
 INITIAL_UNAPPLIED_BYTES: Final = 8 << 10
+MAX_INITIAL_UNAPPLIED_BYTES: Final = 128 << 10
 LATENCY_SAMPLE_COUNT: Final = 16
 # `apply_cost` is the mean over about this many bytes of reports, so that a stall hardly changes it.
 COST_WINDOW_BYTES: Final = 8 << 20
@@ -54,7 +56,8 @@ class ReportBatcher:
         self.has_backlog = self._is_batch_awaited = False
         self._confirmations: list[bytes] = []
         self.applied_bytes = self._proposed_bytes = self.latency_ns = self._confirmed_us = 0
-        self._max_unapplied_bytes: float = INITIAL_UNAPPLIED_BYTES
+        inherited_bytes = replica.load.estimate_applied_bytes(environment.read_clock(), MAX_UNAPPLIED_NS // 2)
+        self._max_unapplied_bytes = min(max(inherited_bytes, INITIAL_UNAPPLIED_BYTES), MAX_INITIAL_UNAPPLIED_BYTES)
         self._apply_time_ns = replica.apply_time_ns
         self.apply_cost = ApplyCost(COST_WINDOW_BYTES)
         self.proposed_ns = environment.read_clock()

@@ -54,7 +54,7 @@ class CongestionWindow:
         self.byte_count: float | None = byte_count
 
     @property
-    def is_limited(self) -> bool:
+    def is_overloaded(self) -> bool:
         """Whether the leader, and not the links, sets the pace. One backlog, as after a stall, is no sign of that."""
         return self._close_count >= OVERLOAD_CLOSE_COUNT
 

@@ -152,7 +152,7 @@ class LeaseService:
 
     def estimate_backlogs_s(self) -> dict[str, float]:
         """Return `MemoryStatus.backlogs_s`. Without a limited window, the links and not this leader set the pace."""
-        if not self.window.is_limited or not (cost_ns := self.batcher.apply_cost.estimate_ns(COST_WINDOW_BYTES)):
+        if not self.window.is_overloaded or not (cost_ns := self.batcher.apply_cost.estimate_ns(COST_WINDOW_BYTES)):
             return {}
         return estimate_backlogs_s(self._state.programs.values(), COST_WINDOW_BYTES * SECOND / cost_ns)
 

@@ -17,9 +17,10 @@ from qlease.storage.job_queue import NEVER
 # In election timeouts: the length of a survey, and the time between two for a symptom that stops no commit.
 SURVEY_FACTOR: Final = 4
 RETRY_FACTOR: Final = 20
-# A loaded leader sees its disk's completions late, as its successor would. So it is replaced for a slow disk only after
-# this many election timeouts. Slow commits cannot wait, because pairs would be late; see journal/load-and-elections.md.
-_LOADED_DISK_FACTOR: Final = 10
+# A loaded leader sees its disk's completions late, and a new one has a backlog. Its successor would inherit both, so it
+# is replaced for those only after this many election timeouts. Other slow commits cannot wait, because pairs would be
+# late; see journal/load-and-elections.md.
+_LOADED_CHOICE_FACTOR: Final = 10
 # A slow leader is remembered for this many election timeouts. A preferred one that leads for less has failed again.
 _MEMORY_FACTOR: Final = 400
 _MAX_BACKOFF_EXPONENT: Final = 10
@@ -49,6 +50,7 @@ class HealthMonitor:
         self._start_vote = start_vote
         self._links: dict[str, _Link] = {}
         self._leader: str | None = None
+        self._leader_changed_ns = 0
         self._is_candidate = self._is_padding_open = False
         # The end of the survey, and the time until which this replica asks the others to take part.
         self._survey_end_ns = self._request_end_ns = self._query_due_ns = 0
@@ -155,7 +157,7 @@ class HealthMonitor:
             self._preference_count = 0 if has_lasted else min(self._preference_count + 1, _MAX_BACKOFF_EXPONENT)
             if member.stalls.compute_grace_ns(now_ns):
                 self._preference_count = max(self._preference_count, _STALLING_BACKOFF_EXPONENT)
-        self._leader, self._chosen_since_ns, self._links = leader, NEVER, {}
+        self._leader, self._leader_changed_ns, self._chosen_since_ns, self._links = leader, now_ns, NEVER, {}
 
     def _delay_preference(self, now_ns: int) -> None:
         self._preference_due_ns = now_ns + (RETRY_FACTOR * self._member.election_timeout_ns << self._preference_count)
@@ -216,8 +218,9 @@ class HealthMonitor:
         """Return for how long this replica must have been the choice before it takes over."""
         member, health = self._member, self._links[leader].health if leader in self._links else None
         is_slow_disk = reason is Reason.DISK and health is not None and health.storage_lag_ns < NEVER
-        is_busy = self._grace_ns > 0 and member.load.is_loaded(now_ns)
-        return member.election_timeout_ns * (_LOADED_DISK_FACTOR if is_slow_disk and is_busy else 1)
+        is_catching_up = now_ns - self._leader_changed_ns < _LOADED_CHOICE_FACTOR * member.election_timeout_ns
+        is_busy = self._grace_ns > 0 and member.load.is_loaded(now_ns) and (is_slow_disk or is_catching_up)
+        return member.election_timeout_ns * (_LOADED_CHOICE_FACTOR if is_busy else 1)
 
     def _choose_leader(self, leader: str, now_ns: int) -> Choice:
         member, oldest_ns = self._member, now_ns - self._member.election_timeout_ns
