@@ -188,6 +188,13 @@ def test_only_an_entry_before_the_limit_of_a_pair_consumes_it(shard, is_listed, 
     assert len(shard.list_results("a")) == (state == "consumed")
 
 
+def test_live_pairs_are_counted_just_after_another_run_has_ended(shard):
+    for program_id in "ab":
+        shard.send_items(*list_attempt_items(shard.start_program(program_id), 0)[:2])
+    shard.state.apply(commands.encode_command(api.CancelProgram("a", None)), shard.time_ns)
+    assert [program.count_heralded_pairs() for program in shard.state.programs.values()] == [1, 1]
+
+
 def test_sweep_stores_no_more_pages_of_revoked_runs_than_its_limit(shard):
     shard.apply_entry(
         *map(commands.encode_command, (AdoptLayout(fix_layout(LAYOUT)), commands.StartTerm(690_000, True)))

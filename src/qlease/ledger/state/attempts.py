@@ -269,9 +269,8 @@ class AttemptTable:
 
     def count_live_pairs(self, run: int) -> int:
         if self._pair_counts is None:
-            self._pair_counts = Counter()
-            for rows in self._list_tables():
-                self._pair_counts.update(rows["run"][rows["kind"] == RowKind.HERALD].tolist())
+            runs = [rows["run"][rows["kind"] == RowKind.HERALD] for rows in self._list_tables()]
+            self._pair_counts = Counter(np.concatenate(runs).tolist())
         return self._pair_counts[run]
 
     def _list_tables(self) -> tuple[Rows, Rows]:
