@@ -11,6 +11,9 @@ The compiler adds 12 bytes for each pair that the route model expects to be disc
 
 A shard that did not answer counted with its last answer. A tester showed that this can be of any age, and stored 1.6 MiB under a quota of 1. Such a submission now gets 429.
 
+The same tester found two more defects of the first version. A creation that got 503 released its reservation and committed later; it now keeps it for 60 s, and its shard rejects it once its admission lapses. The rest of a partly stored batch is reserved too.
+And the worst route's discarded pairs counted for every edge, so a program of 11 kB needed 1.3 MiB; they now count by edge.
+
 | Rejected | Flaw |
 |---|---|
 | A share of the free bytes for each gateway, as before | One that asks the shards can take all of it while the others use their shares |

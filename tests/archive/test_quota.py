@@ -4,8 +4,11 @@ from types import NoneType
 
 import pytest
 
-from qlease.model.errors import OverloadedError
+from qlease.compiler.pipeline import compile_submission
+from qlease.gateway.submission.programs import Submitter
+from qlease.model.errors import OverloadedError, UnavailableError
 from qlease.model.program import Submission
+from qlease.model.testbed import Testbed
 from qlease.model.time_units import SECOND
 from qlease.protocol import ledger_api as api
 from qlease.protocol.catalog_api import ReserveStorage, UpdateUser, User
@@ -144,3 +147,19 @@ def test_reservation_outlasts_an_election(cluster):
     cluster.start_node(catalog[0])
     others = cluster.call(catalog, ReserveStorage("researcher", b"second", MIB), OtherReservations)
     assert others.pending_bytes == MIB
+
+
+def test_estimate_counts_discarded_pairs_only_on_the_edges_that_have_them():
+    source = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[3]; cx q[0], q[2];' + "cx q[0], q[1];" * 2000
+    submission = Submission(source, partition=(0, 1, 4), pinned=True, shots=0, cutoff_ms=1.0, optimize=False)
+    assert 0 < compile_submission(submission, Testbed(build_line_testbed(5))).demand.output_bytes < 2000
+
+
+def test_submission_with_an_unknown_outcome_keeps_its_reservation(cluster, monkeypatch):
+    async def lose_response(*arguments, **options):
+        raise UnavailableError("the shard did not answer")
+
+    monkeypatch.setattr(Submitter, "create_program", lose_response)
+    cluster.submit(Submission(CIRCUIT, shots=1000, ideal=True))
+    cluster.simulator.run_for(2 * SECOND)
+    assert cluster.call(cluster.groups[0], ReserveStorage("researcher", b"other", 1), OtherReservations).pending_bytes

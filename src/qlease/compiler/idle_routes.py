@@ -1,5 +1,6 @@
 """The routes that a program gets on an idle cluster."""
 
+import itertools
 from typing import TYPE_CHECKING, NamedTuple
 
 if TYPE_CHECKING:
@@ -21,3 +22,18 @@ class IdleRoutes(NamedTuple):
     def round_count(self) -> int:
         """The most purification rounds of any route."""
         return max((profile.round_count for profile in self.profiles), default=0)
+
+    def list_discarded_pair_counts(self, edge_count: int) -> list[float]:
+        """Return, for each edge, the most pairs that one operation is expected to discard on any of its routes."""
+        profiles = dict(zip(dict.fromkeys(itertools.chain(*self.edges)), self.profiles, strict=True))
+        return [
+            max(
+                (
+                    (profiles[route].attempt_count - 1) * (len(route) - 1)
+                    for routes in self.edges[index::edge_count]
+                    for route in routes
+                ),
+                default=0,
+            )
+            for index in range(edge_count)
+        ]

@@ -253,9 +253,10 @@ def _estimate_discarded_bytes(demand: Demand, target: _Target) -> int:
     # The planner needs SciPy, which takes a quarter of a second to import.
     from qlease.compiler.idle_planner import get_idle_planner
 
-    profiles = get_idle_planner(target.cluster_testbed, target.context).find_routes(extract_repetition(demand)).profiles
-    pair_count = max(((item.attempt_count - 1) * len(item.links) for item in profiles), default=0)
-    return math.ceil(DISK_BYTES_PER_DISCARDED_PAIR * pair_count * demand.remote_operation_count)
+    routes = get_idle_planner(target.cluster_testbed, target.context).find_routes(extract_repetition(demand))
+    pair_counts = routes.list_discarded_pair_counts(len(demand.edges))
+    total_count = sum(count * edge[2] for count, edge in zip(pair_counts, demand.edges, strict=True))
+    return math.ceil(DISK_BYTES_PER_DISCARDED_PAIR * total_count)
 
 
 def _add_sampling_plan(program: CompiledProgram, submission: Submission, target: _Target) -> CompiledProgram:

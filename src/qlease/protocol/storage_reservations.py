@@ -7,7 +7,7 @@ import msgspec
 
 # A sample of the shards' usage, with these reservations, covers every submission while it is at most this old.
 RECENT_WINDOW_S: Final = 3.0
-# That of a gateway that has failed. A live one repeats no request for this long.
+# For a gateway that has failed, and for a creation with an unknown outcome. The catalog has fenced that by then.
 _MAX_PENDING_S: Final = 60.0
 
 

@@ -226,7 +226,8 @@ class ProgramReconciler(abc.ABC):
 
     def _fence_creation(self, program: ScheduledProgram, shard: ShardFollower) -> bool:
         """Return whether no delayed creation of `program` can exceed its user's quota. If not, ask `shard` for that."""
-        has_quota = self.table.get_user(program.user).max_active_programs is not None
+        user = self.table.get_user(program.user)
+        has_quota = user.max_active_programs is not None or user.max_stored_mib is not None
         # A gateway of release 0.7.0 could not complete a batch of which a member has a refusal.
         if not has_quota or self._layout.protocol_version < RELEASE_0_8_VERSION:
             return True

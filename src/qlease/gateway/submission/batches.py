@@ -95,12 +95,12 @@ class BatchSubmitter:
             rows = [row for row in zip(attempts, compiled, strict=True) if row[0].program_id in uncreated_ids]
             attempts = await asyncio.gather(*(self._acknowledge_lapse(row[0]) for row in rows))
             compiled = [row[1] for row in rows]
-            admission = await submitter.admit_batch(attempts, compiled)
-            async with submitter.hold_admissions(attempts):
-                creations = map(
-                    submitter.create_program, attempts, (item.program for item in compiled), repeat(admission)
-                )
-                await self._collect_members(members, attempts, creations)
+            async with submitter.storage_quotas.reserve_storage(attempt.request.identity.user, compiled):
+                admission = await submitter.admit_batch(attempts, compiled)
+                async with submitter.hold_admissions(attempts):
+                    programs = (item.program for item in compiled)
+                    creations = map(submitter.create_program, attempts, programs, repeat(admission))
+                    await self._collect_members(members, attempts, creations)
             if members.deleted_ids:
                 await self._refresh_first_program(members, attempt)
         return members

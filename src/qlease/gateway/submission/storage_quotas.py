@@ -46,7 +46,7 @@ class StorageQuotas:
         name, quota_bytes, loop = user.name, user.max_stored_mib * MIB, asyncio.get_running_loop()
         new_bytes = sum(estimate_stored_bytes(item.demand, item.program) for item in compiled)
         request, stored_bytes = ReserveStorage(name, secrets.token_bytes(12), new_bytes), 0
-        is_shared = self._backend.layout.protocol_version >= RELEASE_0_8_VERSION
+        is_shared, is_unknown = self._backend.layout.protocol_version >= RELEASE_0_8_VERSION, False
         try:
             sampled_at, usages = await self._sample.get_value()
             if is_shared:
@@ -65,10 +65,14 @@ class StorageQuotas:
                 _check_quota(user, usage.stored_bytes, usage.reserved_bytes + others.pending_bytes, new_bytes)
             stored_bytes = new_bytes
             yield
+        except UnavailableError:
+            # A creation may still commit, so its reservation stays until it expires.
+            is_unknown = stored_bytes > 0
+            raise
         finally:
-            if is_shared:
+            if is_shared and not is_unknown:
                 self._start_release(ReleaseStorage(name, request.reservation_id, stored_bytes))
-            else:
+            elif not is_unknown:
                 self._own_reservations.release_bytes(name, request.reservation_id, stored_bytes, loop.time())
 
     async def fetch_usages(self, user: str | None, timeout_s: float | None = None) -> Usages:
