@@ -57,6 +57,14 @@ def test_executor_without_its_controller_moves_before_the_upgrade_is_activated()
     assert finish_during_cut(cluster, auditor, [["worker-0"], ["worker-2"]], 10) == {"worker-2": "spare-0"}
 
 
+def test_executor_moves_although_neither_end_reaches_the_catalogs_leader():
+    cluster, auditor = start_program()
+    leader = cluster.find_leader(cluster.groups[0])
+    heal_partition = cluster.simulator.partition_network(["worker-0", "worker-2"], [leader])
+    assert finish_during_cut(cluster, auditor, [["worker-0"], ["worker-2"]], 15) == {"worker-2": "spare-0"}
+    heal_partition()
+
+
 def test_executor_skips_a_spare_that_lacks_the_controller_too():
     nodes = finish_during_cut(*start_program(), [["worker-0"], ["worker-2", "spare-0"]], 12)
     assert list(nodes) == ["worker-2"] and nodes["worker-2"] != "spare-0"

@@ -2,12 +2,13 @@
 
 import pytest
 
+from qlease.devices.backpressure import MIN_WINDOW_ROW_COUNT
 from qlease.model.time_units import MILLISECOND
 from tests.devices.overload import OverloadedCluster
 
 
-def start_cluster(monkeypatch, topology):
-    overloaded = OverloadedCluster(monkeypatch, "executor", topology, attempt_period_us=1000)
+def start_cluster(monkeypatch, topology, attempt_period_us=1000):
+    overloaded = OverloadedCluster(monkeypatch, "executor", topology, attempt_period_us)
     overloaded.submit_programs()
     overloaded.measure(2)
     return overloaded
@@ -32,11 +33,13 @@ def test_dead_executor_stops_limiting_its_controller(monkeypatch):
 
 def test_executor_with_slow_turns_catches_up_after_a_rollback(monkeypatch):
     """The rows of stopped runs are in its backlog, and take a turn's fixed time like any other."""
-    overloaded = start_cluster(monkeypatch, "single")
+    overloaded = start_cluster(monkeypatch, "single", attempt_period_us=200)
     simulator, unloaded = overloaded.cluster.simulator, overloaded.measure(0.5)
     host = simulator.hosts[overloaded.name]
     host.costs = host.costs._replace(clock_read_ns=2 * MILLISECOND)
-    simulator.pause_node(overloaded.name, 400 * MILLISECOND, after_clock_reads=4)
+    window = simulator.get_node(overloaded.name)._processor._window
+    simulator.pause_node(overloaded.name, 400 * MILLISECOND)
+    window.row_count = MIN_WINDOW_ROW_COUNT
     assert overloaded.measure(2).rollback_count > 0
     sample = overloaded.measure(2)
     assert sample.rollback_count == 0 and sample.goodput > 0.5 * unloaded.goodput

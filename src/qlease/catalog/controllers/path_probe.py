@@ -27,15 +27,20 @@ class PathProbe:
                 for target in (None, self.node, self.adopter):
                     if (peer, target) not in self._answers:
                         router.send_table(peer, is_request=True, forward_to=target)
+                        # The catalog may be cut off from the peer, so the other end forwards the probe too.
+                        if target is not None and self._elapsed_ticks > 1 and (peer, None) not in self._answers:
+                            router.send_table(target, is_request=True, forward_to=peer)
 
     def record_answer(self, sender: str, origin: str | None) -> None:
         self._answers.add((sender, origin))
+        if origin is not None:
+            self._answers.add((origin, sender))
 
     def evaluate_move(self, *, requires_improvement: bool) -> bool | None:
         """Return whether the worker should move, or None while the probes have not timed out.
 
         The adopter must have every path of the node and one more or, unless `requires_improvement`, lack none.
-        A group that does not answer the catalog either cannot be tested, and counts for neither.
+        A group that answers neither the catalog nor the adopter counts for neither.
         """
         adopter_groups = self._list_answered_groups(self.adopter)
         if len(adopter_groups) == len(self._peer_groups) and not requires_improvement:
