@@ -157,7 +157,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [A worker's CPU time is cache misses](worker-cpu.md)
 - [What a controller's time goes to](controller-cost.md)
 - [The kernel on one-core hosts](small-hosts.md)
-- [An executor that needs more than its core](executor-overload.md)
+- [A worker or a relay that needs more than its core](executor-overload.md)
 - [One-core hosts in the simulator](simulated-hosts.md)
 - [Scaling to a thousand one-core machines](scaling.md)
 - [`service` on 400 hosts](service-at-scale.md)

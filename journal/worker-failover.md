@@ -64,3 +64,28 @@ In the simulator a result commits 0.85 to 0.97 s after the crash, and after 1.05
 
 The supervisor loads the kernel before it forks workers and spares, and restarts a crashed one by a fork unless the installed files have changed. One child of it fills an empty cache.
 Compiling in the supervisor would block its commands for 20 s. Letting the first worker compile would make it ready before the others, which the catalog would then move to it.
+
+## Where the time goes under load
+
+Real processes on 3 cores, 3 coordinators, 2 shards, 7 workers, fsync on, `time_scale` 1, with 100 crossing programs. Seconds after SIGKILL, in single runs.
+
+| Worker | The catalog proposes the move | The spare starts it | First plans | Last plan started | Last plan loaded | Gap between results: median; longest |
+|---|---|---|---|---|---|---|
+| Backbone | 0.78 | 0.79 | 0.91 | 1.02 | 1.26 | 0.7; 1.3 |
+| Regional controller | 0.98 | 0.99 | 1.08 | 1.20 | | 1.0; 1.3 |
+| Executor | 0.86 | 0.87 | 1.00 | 1.13 | 1.22 | 1.0; 1.3 |
+
+One of six such runs of an executor had gaps of up to 5.3 s, because half of its plans arrived late. I have no logs of it, and do not know why.
+The gaps come from polling, which understates them by up to its period. Detection is most of the time: 450 ms of silence, a poll of the shard, and 250 ms of probes.
+Probing the controllers all the time would save about 0.2 s, by my estimate, and would move one for a stall of 650 ms. I did not build it.
+
+With a fifth of a core for the spare and about 165 programs, the median gap was 5.9 s. The new process fetched one program's pieces per round trip, and loaded plans for 5 ms between turns of 30 ms.
+A shard now sends a new process the pieces with the plans, and starting and loading runs each get as much time as the last turn. The first two changes made the median 4.8 s, in single runs.
+With 276 programs it is 5.4 s. A plan takes over 1 ms of a whole core, and the started runs compete with the rest, so such a host cannot resume in 1.5 s unless it holds the plans before the failure.
+
+## Load is not failure
+
+A ping was lost if it was unanswered for 60 ms, which a long turn also causes. So workers over 30% busy were never moved for loss. Now a ping is late only against another relay's answer to a ping that was not older,
+and only once the sockets have been read again. A saturated host can also drop packets itself, so a busy worker needs up to four times as many losses. I had no measurement for that factor.
+
+A worker whose reports lagged for 3 s moved to any node that had all paths, and took its load along. If it is busy, it now moves only to a node with a path that its own lacks.

@@ -14,7 +14,9 @@ from qlease.protocol.node import Kind
 from qlease.verify.audit.directory_audit import audit_cluster
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.simulator import Core, NodeCosts
 from tests.cluster.harness import CIRCUIT, OPTIONS, connect, wait_until
+from tests.expected_failures import expect_failure
 from tests.verify.harness import (
     build_line_testbed,
     submit_mirror_program,
@@ -90,6 +92,22 @@ def test_spare_commits_a_result_within_one_and_a_half_seconds(monkeypatch, worke
     cluster.crash_node(worker)
     assert has_progress(cluster, job, SPARE_LIMIT_NS)
     assert list_owners(cluster, worker) == ["spare-0"]
+
+
+@expect_failure("a spare loads the plans only after the move", "assert all(")
+def test_slow_spare_resumes_many_programs_within_one_and_a_half_seconds():
+    cluster, _, _ = start_program(spare_count=1, gate_count=20)
+    spare = cluster.simulator.hosts["spare-0"]
+    spare.core, spare.costs = Core(), NodeCosts(clock_read_ns=5 * MILLISECOND)
+    jobs = [submit_mirror_program(cluster, (0, 1), gate_count=40, executions=100) for _ in range(24)]
+    cluster.simulator.run_for(SECOND)
+    cluster.crash_node("worker-0")
+    cluster.simulator.run_for(600 * MILLISECOND)
+    programs = cluster.simulator.get_node(cluster.find_leader(cluster.groups[1])).state.programs
+    counts = {job.id: programs[job.id].record.progress.committed_count for job in jobs}
+    assert min(counts.values()) > 0
+    cluster.simulator.run_for(SPARE_LIMIT_NS - 600 * MILLISECOND)
+    assert all(programs[key].record.progress.committed_count > count for key, count in counts.items())
 
 
 @pytest.mark.parametrize("worker", ["worker-0", "worker-1"])

@@ -43,3 +43,12 @@ def test_executor_with_slow_turns_catches_up_after_a_rollback(monkeypatch):
     assert overloaded.measure(2).rollback_count > 0
     sample = overloaded.measure(2)
     assert sample.rollback_count == 0 and sample.goodput > 0.5 * unloaded.goodput
+
+
+def test_long_stall_of_an_executor_rolls_back_only_runs_with_a_late_step(monkeypatch):
+    overloaded = start_cluster(monkeypatch, "single")
+    cluster = overloaded.cluster
+    assert [cluster.layout.processor_workers[index] for index in (3, 5, 6)] == [1, 2, 2]
+    cluster.simulator.pause_node("worker-1", 150 * MILLISECOND)
+    overloaded.measure(1)
+    assert [cluster.get_status(job).rollback_count for job in cluster.jobs] == [1, 1, 0]

@@ -7,6 +7,7 @@ import pytest
 
 from qlease.model.time_units import SECOND
 from tests.devices.overload import OverloadedCluster
+from tests.expected_failures import expect_failure
 
 PEAK_CORE_SHARE = 0.8
 
@@ -29,3 +30,11 @@ def test_role_keeps_its_goodput_without_rollbacks_and_recovers(monkeypatch, role
     assert share > 0.8 * min(PEAK_CORE_SHARE / load, 1)
     overloaded.unit_cost_ns = 0
     assert any(overloaded.measure(0.5).goodput > 0.9 * unloaded.goodput for _ in range(10))
+
+
+@expect_failure("the steps that are under way are late before anything can react", "rollback_count == 0")
+def test_sudden_overload_of_an_executor_causes_no_rollback(monkeypatch):
+    overloaded = OverloadedCluster(monkeypatch, "executor", "single", attempt_period_us=100, is_clifford=False)
+    overloaded.submit_programs()
+    overloaded.unit_cost_ns = 4 * SECOND / overloaded.measure(0.5).unit_rate
+    assert overloaded.measure(0.5).rollback_count == 0
