@@ -90,3 +90,6 @@ and the longest turn 17, 19 and 16 ms against 25, 14 and 25. Controllers are the
 
 On 400 hosts executors and relays were idle for 49% and 60% of the time, and their profiles are flat. A relay spends 37% of its time in writes, and sends three frames for each that it gets. Only holding bits for a whole tick would
 reduce those much, and that needs a longer lookahead.
+
+An executor checked its inputs' indices with about twenty NumPy calls in each turn, which is now one compiled loop. In four pairs of runs of `mixed` on a noisy machine, its turns took 2.98, 2.99, 2.73 and 2.96 times
+as long as the controller's kernel in the same run, against 2.91, 3.20, 3.18 and 3.17 before. That is about 6% less.

@@ -23,6 +23,7 @@ def compile_kernels() -> None:
     scheduling.run_events(memory.tables, 0)
     scheduling.clear_run(memory.tables, 0)
     execution.process_inputs(memory.tables, NO_STEPS, NO_MESSAGES)
+    execution.index_inputs(memory.tables, NO_STEPS, NO_MESSAGES, np.zeros(0, np.int64), np.zeros(0, np.int64))
     execution.clear_run(memory.tables, 0)
     joins.remove_stopped_joins(memory.tables)
     matrix, (int64s, int32s, bytes_) = np.zeros((0, 0), np.int64), (np.zeros(0, code) for code in ("i8", "i4", "u1"))

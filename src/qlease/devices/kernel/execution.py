@@ -6,6 +6,8 @@ In both inputs and outputs, `run` is an index of `Tables.runs`.
 
 from typing import Final
 
+import numpy as np
+
 from qlease.devices.kernel import tables as kinds
 from qlease.devices.kernel.dataflow import APPLIES_FRAME
 from qlease.devices.kernel.frames import add_frame_source, follow_frame_edges
@@ -52,6 +54,29 @@ def process_inputs(tables: Tables, steps: Records, messages: Records) -> int:
                 older_tasks, budget = 0, _REMAINING_TASKS_PER_CALL
             count += 1
     return min(count, input_count)
+
+
+@jit_entry_point
+def index_inputs(tables: Tables, steps: Records, messages: Records, numbers: Records, indices: Records) -> bool:
+    """Replace each row's run, which is one of the ascending `numbers`, by its entry of `indices`.
+
+    Return whether every field that `process_inputs` uses as an index is in range.
+    """
+    processor_count = len(tables.processors)
+    for index in range(len(steps)):
+        step = steps[index]
+        step.run = indices[np.searchsorted(numbers, step.run)]
+        for processor in (step.processor, step.first_end, step.last_end):
+            if not 0 <= processor < processor_count:
+                return False
+    for index in range(len(messages)):
+        message = messages[index]
+        message.run = indices[np.searchsorted(numbers, message.run)]
+        is_source = message.kind == kinds.SOURCE_MESSAGE
+        target_count = tables.runs[message.run].frame_node_count - 1 if is_source else processor_count
+        if not (0 <= message.target < target_count and 0 <= message.number < 1 << NUMBER_BITS):
+            return False
+    return True
 
 
 @jit_entry_point

@@ -11,7 +11,7 @@ from qlease.devices.kernel.run_frame import RunFrame
 from qlease.devices.kernel.tables import Records
 from qlease.model.steps import Steps
 from qlease.model.testbed import Testbed
-from qlease.protocol.reports import NUMBER_BITS, RunPlan
+from qlease.protocol.reports import RunPlan
 
 NO_STEPS = np.zeros(0, records.STEP)
 NO_MESSAGES = np.zeros(0, records.MESSAGE)
@@ -22,7 +22,6 @@ class Executor:
 
     def __init__(self, testbed: Testbed, processor_workers: Sequence[int], seed: int) -> None:
         self._memory = KernelMemory(testbed, processor_workers, seed)
-        self._processor_count = len(processor_workers)
         self._indices: dict[int, int] = {}
         # By run that rebuilds its frame, `RunPlan.committed` and the number of its first operation.
         self._replaying_runs: dict[int, tuple[int, Records]] = {}
@@ -80,9 +79,8 @@ class Executor:
         """Return the steps that are now complete, and the messages to send. This sets the `bits` of `steps`."""
         memory, numbers = self._memory, steps["run"].copy()
         memory.counters["now_ns"] = now_ns
-        for rows in (steps, messages):
-            rows["run"] = self._sorted_indices[self._sorted_numbers.searchsorted(rows["run"])]
-        self._check_indices(steps, messages)
+        if not execution.index_inputs(memory.tables, steps, messages, self._sorted_numbers, self._sorted_indices):
+            raise ValueError("a step or a message names a processor, an operation or a frame node that does not exist")
         count = execution.process_inputs(memory.tables, steps, messages)
         while count <= len(steps) + len(messages):
             memory.provide_headroom()
@@ -106,15 +104,3 @@ class Executor:
     def _sort_runs(self) -> None:
         items = np.array([*sorted(self._indices.items()), (np.iinfo(np.int64).max, 0)])
         self._sorted_numbers, self._sorted_indices = items[:, 0].copy(), items[:, 1].copy()
-
-    def _check_indices(self, steps: Records, messages: Records) -> None:
-        """Raise `ValueError` unless every field that the compiled code uses as an index is in range."""
-        is_source = messages["kind"] == records.SOURCE_MESSAGE
-        node_counts = self._memory.tables.runs["frame_node_count"][messages["run"]]
-        limits: list[tuple[Records, Records | int]] = [
-            (steps[name], self._processor_count) for name in ("processor", "first_end", "last_end")
-        ]
-        limits += [(messages["target"], np.where(is_source, node_counts - 1, self._processor_count))]
-        limits += [(messages["number"], 1 << NUMBER_BITS)]
-        if any(((values < 0) | (values >= limit)).any() for values, limit in limits):
-            raise ValueError("a step or a message names a processor, an operation or a frame node that does not exist")
