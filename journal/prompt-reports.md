@@ -53,3 +53,12 @@ The backbone still reports to every shard ten times a second. A longer interval 
 
 With one barrier, a crash can leave the [marker](end-marker.md) new and the frame torn, which is also what later damage leaves. Only a second copy of the frame tells them apart, and that doubles the bytes.
 On 400 hosts, a leader waited for its disk for 1% of the time, so I built neither.
+
+## The lease window
+
+It limits no run of `service`. In 5 s of the model on `large`, 297 of 308 large runs were leased whole at their start. The other 11 used at most 16% of their window in any 0.7 s, which is the longest cycle of a lease.
+
+## Cost on one machine
+
+`qlease bench adjacent --duration 14 --burst 100 --load 0.8` on 4 cores, with 5 coordinators, 1 shard, fsync on and `time_scale` 1, gave 16,846, 17,042 and 17,600 operations/s before, and 18,585 and 18,611 after, alternating.
+The compilers limit those runs, so they would show only a large cost.

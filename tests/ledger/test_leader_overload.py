@@ -5,19 +5,22 @@ from random import Random
 import msgspec
 import pytest
 
+from qlease.ledger.service import LedgerService
 from qlease.ledger.state.intake import ReportIntake
-from qlease.model.time_units import SECOND
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.report_codec import ROW
 from qlease.raft.leader import Leader
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
+from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, submit_mirror_program, use_longest_report_interval
 
 # The remote operations per second that the leader joins with its whole core. The links make five times as many.
 CAPACITY = 400
 # Arrivals at the capacity give about this much, so no peak is higher.
 PEAK_GOODPUT = 0.95 * CAPACITY
+LINK_RATE = 5 * CAPACITY
 OVERLOAD_S, RECOVERY_S = 10, 5
 
 
@@ -76,17 +79,38 @@ def test_flood_of_one_user_gets_no_other_user_refused(monkeypatch):
     assert any(job.refusal for job in flood) and not any(job.refusal for job in jobs)
 
 
-def test_runs_resume_within_half_a_second_of_the_power_failure_of_a_busy_leader(monkeypatch):
-    """Joining takes half of each leader's core, and the followers wait for the longest grace."""
-    cluster = create_slow_cluster(monkeypatch, capacity=4000)
+def fail_busy_leader(monkeypatch, busy_share):
+    """Return the cluster and the successor half a second later. The followers wait for the longest grace."""
+    cluster = create_slow_cluster(monkeypatch, capacity=round(LINK_RATE / busy_share))
     for first in (0, 2, 4, 6):
         submit_mirror_program(cluster, (first, first + 1), gate_count=200, executions=20)
     monkeypatch.setattr(Leader, "announced_grace_ns", property(lambda leader: leader._member.max_load_grace_ns))
     cluster.simulator.run_for(SECOND)
     cluster.crash_node(cluster.find_leader(cluster.groups[1]))
-    successor = cluster.simulator.get_node("ledger-0-c1")
-    failed_us = successor.replica.read_log_time() // 1000
     cluster.simulator.run_for(SECOND // 2)
+    return cluster, cluster.simulator.get_node("ledger-0-c1")
+
+
+def test_runs_resume_within_half_a_second_of_the_power_failure_of_a_busy_leader(monkeypatch):
+    cluster, successor = fail_busy_leader(monkeypatch, 0.5)
+    failed_us = (successor.replica.read_log_time() - SECOND // 2) // 1000
     assert [program.record.progress_us > failed_us for program in successor.state.live_runs.values()] == [True] * 4
     cluster.simulator.run_for(SECOND)
     assert successor.state.count_events()["rollbacks"] == 0 and successor.replica.election_counts == {"silence": 1}
+
+
+@expect_failure("a successor applies the waiting reports too slowly", "assert rollback_count == 0")
+def test_power_failure_of_a_nearly_saturated_leader_causes_no_rollback(monkeypatch):
+    """Frames and requests take 40 ms of each of a leader's steps, as on a slow one-core host."""
+    advance_leader = LedgerService.advance_leader
+
+    def advance_slowly(service):
+        due_ns = advance_leader(service)
+        service.environment._transmit.__self__.local_time_ns += 40 * MILLISECOND
+        return due_ns
+
+    monkeypatch.setattr(LedgerService, "advance_leader", advance_slowly)
+    cluster, successor = fail_busy_leader(monkeypatch, 0.5)
+    cluster.simulator.run_for(SECOND)
+    rollback_count = successor.state.count_events()["rollbacks"]
+    assert rollback_count == 0

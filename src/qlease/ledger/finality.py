@@ -32,7 +32,7 @@ SAMPLER_TAKEOVER_NS: Final = 100 * MILLISECOND
 REPORT_MARGIN_NS: Final = 150 * MILLISECOND
 # A leader that was stalled takes this long to read the reports that have waited for it.
 CATCH_UP_NS: Final = 100 * MILLISECOND
-# Reports wait for the lookahead, so a longer one than this would use up `REPORT_MARGIN_NS` or a pair's time limit.
+# `compute_timeouts` allows for the lookahead, so a longer one than this would use up a pair's time limit.
 MAX_CONFIGURED_LOOKAHEAD_NS: Final = 200 * MILLISECOND
 # After long stalls, the lookahead may take all but this much of the shards' timeout for reports.
 MIN_REPORT_MARGIN_NS: Final = 50 * MILLISECOND
@@ -83,7 +83,7 @@ def compute_timeouts(testbed: Testbed, settings: Settings) -> ShardTimeouts:
     # A run's first report follows the way of its grant out, and its own way back.
     round_trip_ns = 2 * max(processor.one_way_delay_ns for processor in testbed.processors)
     report_lag_ns = scale_duration(MAX_REPORT_INTERVAL_NS + MAX_HOLD_NS + REPORT_MARGIN_NS) + round_trip_ns
-    # A report waits for the times in its rows, which devices compute in advance.
+    # An end follows its herald by up to a lifetime. A worker of release 0.7.0 also holds a report for the lookahead.
     report_lag_ns += max(testbed.lifetime_ns, compute_min_lookahead_ns(testbed, settings))
     catch_up_ns = max(limit_ns - failover_ns, report_lag_ns + CATCH_UP_NS)
     return ShardTimeouts(
