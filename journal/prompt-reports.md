@@ -62,3 +62,14 @@ It limits no run of `service`. In 5 s of the model on `large`, 297 of 308 large 
 
 `qlease bench adjacent --duration 14 --burst 100 --load 0.8` on 4 cores, with 5 coordinators, 1 shard, fsync on and `time_scale` 1, gave 16,846, 17,042 and 17,600 operations/s before, and 18,585 and 18,611 after, alternating.
 The compilers limit those runs, so they would show only a large cost.
+
+`benchmarks/small_programs.py --duration 2` on the same cores, in two alternating runs on a busy machine:
+
+| | Idle wait, ms: before; after | Programs/s with many clients: before; after |
+|---|---|---|
+| Bell | 56, 75; 64, 62 | 71, 61; 69, 77 |
+| Ansatz | 74, 90; 71, 69 | 64, 56; 70, 71 |
+| Clifford and T | 79, 93; 96, 97 | 50, 47; 42, 43 |
+| Rotations | 89, 97; 90, 93 | 51, 40; 36, 46 |
+
+Most of that is noise. But the third row is worse in both runs, and its ledger took 26 to 30 ms of CPU time per program instead of 20. Where all replicas share the cores, prompt entries cost throughput.
