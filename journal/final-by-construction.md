@@ -36,7 +36,9 @@ A confirmation names the leader's term, because a query omits the heralds that i
 ## Results
 
 In the simulator, with the reports of a controller or an executor lost for 1.1 s, a program in a `delay` had 2 rollbacks and now has none. A run whose grant was 1 s late had 1, and now none.
-A run that fails at once was restarted 165 times in 5 s, and now 7 times.
+A run that fails at once was restarted 165 times in 5 s, and now 6 to 8 times.
+With a random worker, relay or replica paused for 50 to 200 ms twice a second, two simulations had 4 rollbacks in 645,000 remote operations, all of them faults of workers.
+With this change and the [synced copies](synced-herald-copies.md), 304 fault seeds had no violation. Of those, 252 had regions or purification.
 
 ## What no protocol can keep
 

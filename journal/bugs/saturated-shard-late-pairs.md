@@ -23,6 +23,7 @@ Each such step outlasted the election timeout, and the successor repeated it. A 
 | Before | 3; 2 | 37,938; 30,789 | 5.6; 8.0 |
 | The single pass alone | 3 | 34,214 | 15.8 |
 | With the limits on pages and queries | 0 | 31,268 | 4.5 |
+| With all changes | Not counted | 26,035 | 2.5 |
 | Throttled from the start, before | 0 | 5,709 | 3.1 |
 | Throttled from the start, with all changes | 0 | 1,478 | 1.5 |
 

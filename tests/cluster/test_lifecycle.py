@@ -20,6 +20,7 @@ from qlease.cluster.voter_records import get_record_path
 from qlease.model.errors import ConflictError, InvalidInputError
 from qlease.model.testbed_file import write_testbed
 from qlease.verify.audit.directory_audit import audit_cluster
+from qlease.verify.audit.evidence import Outage
 from tests.cluster.harness import (
     CIRCUIT,
     OPTIONS,
@@ -147,7 +148,7 @@ def test_restored_cluster_audits_clean_without_the_earlier_traces(tmp_path):
     restore_backup(tmp_path / "backup", tmp_path / "restored")
     with start_cluster(tmp_path / "restored", options) as restored, connect(restored) as client:
         client.get_job(job.id).result()
-    report = audit_cluster(tmp_path / "restored", outages=[(0, time.time())], process_count=1)
+    report = audit_cluster(tmp_path / "restored", outages=[Outage(0, time.time())], process_count=1)
     assert report.violations == []
     assert 0 < report.counts["pairs_with_lost_traces"] < 300
 
