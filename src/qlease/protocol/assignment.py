@@ -19,8 +19,8 @@ MOVES_PER_PROCESSOR: Final = 200
 MAX_MOVE_COUNT: Final = 100_000
 # About this many consecutive one-processor workers share their relays.
 RELAY_GROUP_SIZE: Final = 8
-# A controller on a one-core host keeps up with the links of about this many processors.
-REGION_PROCESSOR_COUNT: Final = 96
+# A regional controller on a one-core host keeps up with this many processors, in turns that keep its lookahead short.
+REGION_PROCESSOR_COUNT: Final = 49
 # Placement gains more from one region than its controller loses, up to this many processors.
 MAX_UNDIVIDED_PROCESSOR_COUNT: Final = 128
 # A controller takes as much CPU time as about two executors of its region.
