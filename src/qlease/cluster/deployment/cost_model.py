@@ -91,7 +91,7 @@ SCHEDULER_COST: Final = RoleCost(0.15, program_s=4e-3)
 STANDBY_SCHEDULER_COST: Final = RoleCost(0.01)
 CATALOG_LEADER_COST: Final = RoleCost(0.4, program_s=0.2e-3)
 CATALOG_FOLLOWER_COST: Final = RoleCost(0.06, program_s=0.05e-3)
-GATEWAY_COST: Final = RoleCost(0.05, 5e-6, program_s=24e-3)
+GATEWAY_COST: Final = RoleCost(0.05, 5e-6, program_s=32e-3)
 SAMPLER_COST: Final = RoleCost(0.03, 1.2e-6, program_s=13e-3)
 
 

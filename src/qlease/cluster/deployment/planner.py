@@ -48,7 +48,7 @@ RELAY_UTILIZATION: Final = 0.4
 FAILOVER_WEIGHT: Final = 0.5
 WORKERS_PER_SPARE: Final = 12
 # The failure of an executor rolls back the programs on this many processors.
-MAX_EXECUTOR_PROCESSOR_COUNT: Final = 24
+MAX_EXECUTOR_PROCESSOR_COUNT: Final = 25
 # Each executor costs itself and the relays frames, so that limit yields on fewer cores than this for each.
 MIN_CORES_PER_EXECUTOR: Final = 5
 # Workers and spares share no host with a coordinator, if that leaves each coordinator this many cores.
