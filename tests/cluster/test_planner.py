@@ -133,13 +133,13 @@ def test_small_programs_need_more_gateways_and_shards_for_the_same_goodput():
         plan_deployment(hosts, options, 400_000, traffic=TRAFFIC_BY_WORKLOAD[name]) for name in ("adjacent", "service")
     )
     assert service.layout.gateway_count > 2 * adjacent.layout.gateway_count
-    assert adjacent.layout.shard_count < service.layout.shard_count < 40
+    assert adjacent.layout.shard_count < service.layout.shard_count < 60
     for names in service.group_nodes_by_host().values():
-        assert len(names) == 1 or {"gateway", *DEVICE_ROLES}.isdisjoint(map(get_role, names))
+        assert len(names) == 1 or {"gateway", "relay", *DEVICE_ROLES}.isdisjoint(map(get_role, names))
 
 
 @pytest.mark.parametrize(
-    ("testbed", "goodput", "expected"), [("xlarge", 400_000, 11), ("xlarge", 10_000, 0), ("reference", 70_000, 0)]
+    ("testbed", "goodput", "expected"), [("xlarge", 400_000, 21), ("xlarge", 10_000, 0), ("reference", 70_000, 0)]
 )
 def test_regions_get_schedulers_when_one_would_be_the_limit(testbed, goodput, expected):
     options = ClusterOptions(testbed=BUILT_IN_TESTBEDS[testbed])

@@ -48,7 +48,7 @@ TRAFFIC_BY_WORKLOAD: Final = {
     "adjacent": Traffic(1, 1400, 0, 0.85, 0.94),
     "mixed": Traffic(1.46, 1400, 0.08, 0.83, 0.76),
     "pinned": Traffic(PINNED_HOP_COUNT, 1400, 1, 0.52, 0.67),
-    "service": Traffic(1.43, 395, 0.08, 0.83, 0.7),
+    "service": Traffic(1.43, 395, 0.08, 0.83, 0.59),
 }
 ONE_HOP_TRAFFIC: Final = TRAFFIC_BY_WORKLOAD["adjacent"]
 
@@ -84,7 +84,7 @@ EXECUTOR_COST: Final = RoleCost(0.25, 10e-6, 4e-6, 2e-3)
 # `frame_cores` is per executor that the relay serves.
 RELAY_COST: Final = RoleCost(0.2, 3e-6, 2e-6)
 LEADER_COST: Final = RoleCost(0.48, 10e-6, 2e-6, 11e-3)
-FOLLOWER_COST: Final = RoleCost(0.15, 1.5e-6, 0.4e-6, 2e-3)
+FOLLOWER_COST: Final = RoleCost(0.12, 1.5e-6, 0.4e-6, 1.2e-3)
 # A region's scheduler costs as much for a program, and the catalog's leader then only commits its batches.
 SCHEDULING_LEADER_COST: Final = RoleCost(0.28, program_s=4e-3)
 SCHEDULER_COST: Final = RoleCost(0.15, program_s=4e-3)

@@ -215,12 +215,18 @@ class _Planner:
             yield _divide_hosts(hosts, max(host_count, count), coordinator_loads)
 
     def tabulate_cores(self, layout: Layout, demand: float) -> dict[str, NDArray[np.float64]]:
-        """Return each node's cores at `demand`: by the coordinator that is lost, and last with none lost."""
+        """Return each node's cores at `demand`: by the coordinator that is lost, and last with none lost.
+
+        A relay's include the headroom of `RELAY_UTILIZATION`, so that it is among the last to share its host.
+        """
         count, costs = layout.coordinator_count, cost_model.estimate_node_costs(layout, self._traffic)
         cores = {name: np.full(count + 1, cost.compute_cores(demand)) for name, cost in costs.items()}
         for lost in range(count):
             for name, cost in cost_model.estimate_coordinator_costs(layout, self._traffic, lost).items():
                 cores[name][lost] = cost.compute_cores(demand)
+        for name in cores:
+            if get_role(name) == "relay":
+                cores[name] *= cost_model.MAX_UTILIZATION / RELAY_UTILIZATION
         return cores | dict.fromkeys(layout.list_spares(), max(map(cores.__getitem__, layout.list_workers()), key=max))
 
 
