@@ -132,7 +132,7 @@ def main():
     parser.add_argument("mode", choices=("alone", "one-controller", "regions"))
     parser.add_argument("--scale", type=float, default=0.75)
     parser.add_argument("--duration", type=float, default=40, help="the programs of its first fifth do not count")
-    parser.add_argument("--regions", type=int, default=11)
+    parser.add_argument("--regions", type=int, default=21)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     stream = ServiceStream(scale=arguments.scale, seed=arguments.seed, duration_s=arguments.duration)

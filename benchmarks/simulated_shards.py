@@ -204,6 +204,8 @@ def main():
         "executor": [f"worker-{index}" for index in set(layout.processor_workers)],
     }
     for role, names in roles.items():
+        if not names:
+            continue
         cores, turns, frames = (
             sum(item[name] for name in names) / len(names) for item in (cpu_ns, turn_counts, counters)
         )

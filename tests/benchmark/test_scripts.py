@@ -19,11 +19,16 @@ SIMULATED_SCRIPTS = {
     "connections": ("16 --seconds 1", "busy peers"),
     "placement_bound": ("adjacent --programs 4", "/s"),
     "sampling": ("examples/bell.qasm", "| bell |"),
+    "service_limits": ("regions --scale 0.01 --duration 2", "median"),
     "simulated_goodput": (
         "adjacent --one-core --testbed small --workers 2 --programs 4 --warm-up 0.1 --duration 0.1 --stall-rate 1",
         "frames per operation",
     ),
     "simulated_load": ("adjacent --grid 2 4 --running 4 --warmup 0.5 --duration 2.5 --load 0.3", "goodput"),
+    "simulated_shards": (
+        "--testbed small --scale 0.005 --workers 2 --regions 1 --shards 2 --warm-up 1 --duration 1",
+        "for each leader",
+    ),
     "stored_bytes": ("small --count 3 --deletions 10", "bytes_per_program"),
     "worker_steps": ("many-routes", "longest steps"),
 }
