@@ -2,6 +2,7 @@ import msgspec
 import pytest
 
 from qlease.ledger.leader import leasing
+from qlease.ledger.leader.plan_pieces import has_capacity
 from qlease.model.time_units import SECOND
 from qlease.protocol.node import Kind
 from qlease.protocol.reports import Grant
@@ -25,7 +26,7 @@ def test_wide_programs_that_start_together_get_a_grant_each(monkeypatch):
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_rollback_of_many_runs_sends_each_piece_at_most_once_and_only_on_request(is_restarted):
+def test_rollback_of_many_runs_sends_each_piece_at_most_once_and_only_to_a_new_process(is_restarted):
     cluster, batches = create_cluster(), []
     jobs = [submit_mirror_program(cluster, gate_count=600) for _ in range(10)]
     for job in jobs:
@@ -44,6 +45,8 @@ def test_rollback_of_many_runs_sends_each_piece_at_most_once_and_only_on_request
         cluster.simulator.pause_node("worker-1", SECOND)
     assert cluster.run_until_done()
     assert all(job.status.state == "completed" and job.status.rollback_count for job in jobs)
-    assert max(len({item.digest for item in batch}) for batch in batches) == is_restarted
+    assert any(batches) == is_restarted
+    for batch in filter(None, batches):
+        assert has_capacity(item for item in batch if item.digest != batch[-1].digest)
     keys = [(item.digest, item.section) for batch in batches for item in batch]
     assert len(keys) == len(set(keys))

@@ -1,7 +1,7 @@
 """Completes a worker's plans with sections of the programs' blobs: the graphs of its parts, and a Pauli frame.
 
-The first sections of a new program arrive with its plan. For the rest, each heartbeat asks for one batch, and the
-next grant carries it. So a rollback of many runs sends no more than the worker takes.
+The first sections of a program arrive with its plan, if the program or the worker's process is new. For the rest, each
+heartbeat asks for one batch, and the next grant carries it. So a rollback sends no more than the worker takes.
 """
 
 from collections import deque

@@ -26,6 +26,10 @@ class LeaseCycle(NamedTuple):
     def mean_ns(self) -> float:
         return max(self.period_ns / 2 - self.overlap_ns, 0) + self.delay_ns
 
+    def compute_window_ns(self, duration_ns: float) -> float:
+        """Return the time from one lease window to the next. Each starts from a report, so it takes whole periods."""
+        return math.ceil((self.overlap_ns + duration_ns + self.delay_ns) / self.period_ns) * self.period_ns
+
     def compute_lease_ns(self, measured_ns: float, finished_ns: float) -> float:
         """A result is known once its pairs are measured, so the wait for the report overlaps its corrections."""
         sealed_ns = math.ceil(measured_ns / self.period_ns) * self.period_ns

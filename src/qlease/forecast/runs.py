@@ -41,7 +41,7 @@ def forecast_program(
     # Each full lease window waits for its first report, which has up to one period of its operations, and the commit.
     window_count = (demand.operation_count - 1) // compute_lease_window(settings, 1)
     reported_ns = min(forecast.physical_time_s * SECOND / (window_count + 1), cycle.period_ns)
-    lease_s = window_count * (reported_ns + cycle.mean_ns) / SECOND
+    lease_s = window_count * cycle.compute_window_ns(reported_ns) / SECOND
     # Workers compute ahead of the clock, so the slowest of these limits hides the others.
     run_time_s = max(costs.load_factor * forecast.physical_time_s, lease_s, costs.min_duration_s)
     # The placement's commit, and one cycle for the first lease and the last report.

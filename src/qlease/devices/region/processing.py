@@ -121,7 +121,10 @@ class StepProcessor:
         return count_rows(len(self._steps) // tables.STEP.itemsize, len(self._locals) // tables.LOCAL_ROW.itemsize)
 
     def _process_inputs(self, steps: Records, messages: Records) -> None:
+        """One clock reading dates both the check of the pairs' ages and their measurements."""
         host, executor = self._host, self._executor
+        self._events.read_clock()
+        start_ns = host.timeline.now_ns
         self._fault_late_runs(steps, self._mark_expired(steps))
         steps = select_rows(steps, executor.mark_started(steps))
         if not (is_started := executor.mark_started(messages)).all():
@@ -130,11 +133,10 @@ class StepProcessor:
             for run, rows in group_rows(early, early["run"]).items():
                 host.defer(run, partial(self.add_messages, rows.tobytes()))
             messages = select_rows(messages, is_started)
-        start_ns = host.timeline.read_clock()
         completed, outgoing = executor.process_inputs(steps, messages, self._events.real_ns)
-        self._window.add_rows(len(steps), 0, host.timeline.read_clock() - start_ns)
         if host.is_tracing:
             tracing.trace_measurements(host, steps, self._compute_use_ns)
+        self._window.add_rows(len(steps), 0, host.timeline.read_clock() - start_ns)
         self._send_messages(outgoing)
         if len(completed):
             self._finish_steps(completed)

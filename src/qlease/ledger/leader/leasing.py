@@ -407,7 +407,9 @@ class LeaseService:
 
         if not contact.is_proposing:
             contact.is_proposing = True
-            contact.unsupplied_ids = {program.record.program_id for program in self._programs_by_worker.get(worker, ())}
+            record = self._state.record.workers.get(worker)
+            if incarnation and (record is None or incarnation not in record.sequences):
+                contact.unsupplied_ids = {item.record.program_id for item in self._programs_by_worker.get(worker, ())}
             self.batcher.propose_reports()
             self._replica.propose(encode_command(SetIncarnation(worker, incarnation)), finish)
 
