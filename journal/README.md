@@ -42,6 +42,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [How far long routes can go](long-route-limit.md)
 - [Long routes on small hosts](long-routes-on-small-hosts.md)
 - [Why links idle under `adjacent`](idle-links.md)
+- [Long and crossing programs](crossing-programs.md)
 - [Purification](purification.md)
 
 ## Ledger

@@ -151,3 +151,99 @@ Questions that need separate, stalling hosts:
 1. With the new reports, credits and revocations, does `--scale 0.75` run without a storm?
 2. How long are the stalls of executors and controllers, and for which cause do links pause? The lookahead, which every small program waits for, should follow from that.
 3. Do 16 regions relieve the controllers by more than they cost the backbone?
+
+These are other hosts than those above, with a similar speed. The setup is the same except where stated, and all are single runs. No checked answer was wrong.
+All but those of 0.7.0 had probes in the workers, gateways and samplers that recorded each turn and phase.
+
+| `--scale 0.75`; 290,332/s offered | 0.7.0, 70 s | First changes, 11 regions, 38 shards | 21 regions, 52 shards, 45 s | e187b596: 21 regions, 57 shards, 70 s |
+|---|---|---|---|---|
+| Goodput | 246,219, and falling | 288,152 | 294,990 | 285,741 |
+| Small programs' wait: median; p99, s | 1.26; 15.6 | 0.59; 4.4 | 0.41; 1.50 | 0.44; 2.4 |
+| Large programs' | 5.9; over 1% unserved | 2.9; 24.5 | 2.09; 16.5 | 2.36; 34.2 |
+| Pinned programs' | 24.9; over 1% unserved | 7.6; 36.4 | 6.2; 29.9 | 10.8; 64.0 |
+| Rollbacks | 31,402 | 2,404 | 282 | 1,012 |
+| Late pairs, of those checked | 1,620 of 512,094 | 12,191 of 939,772 | Not checked | 2,657 of 4,138,951 |
+| Busy, %: controllers; shard leaders | 86; 73 | 84; 81 | 54; 68 | 60; 71 |
+
+The last run refused 182 of 52,071 programs for want of a compiler, while one gateway's host was 100% busy and the median one 51%. Version 0.7.0 refused 585, and had not finished 21 after 45 s.
+Programs with a rollback were checked first, so the late pairs are no random sample. The last two columns differ mostly in the backbone's host, which was 48% and 95% busy. I did not establish how much of that was the host's speed.
+
+### Where the time goes: e187b596, `--scale 0.75`
+
+| Completed programs | Phase, s | Median | 90% | 99% | Last | Slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| large/adjacent: 4,391 of 4,403 | Submit: compile, admit, commit | 0.22 | 0.39 | 0.90 | 4.01 | 0.49 |
+| | Queue | 0.00 | 0.00 | 0.13 | 1.61 | 0.00 |
+| | Run, to the last committed result | 1.52 | 3.98 | 8.15 | 20.83 | 10.88 |
+| | The least that physics allows for it | 0.24 | 0.66 | 1.24 | 1.78 | 0.94 |
+| | Sample | 0.08 | 0.16 | 0.54 | 1.65 | 0.32 |
+| | Wait | 1.86 | 4.57 | 8.79 | 21.17 | 11.68 |
+| large/pinned: 847 of 851 | Submit: compile, admit, commit | 0.22 | 0.39 | 0.92 | 4.37 | 0.56 |
+| | Queue | 0.27 | 5.70 | 12.27 | 19.69 | 0.49 |
+| | Run, to the last committed result | 9.12 | 28.23 | 53.53 | 68.97 | 62.59 |
+| | The least that physics allows for it | 0.55 | 1.56 | 2.76 | 2.98 | 2.48 |
+| | Sample | 0.08 | 0.14 | 0.45 | 1.71 | 0.10 |
+| | Wait | 10.61 | 31.28 | 54.12 | 69.59 | 63.69 |
+| small/single: 22,723 of 22,817 | Submit: compile, admit, commit | 0.10 | 0.24 | 0.87 | 7.09 | 1.83 |
+| | Queue | 0.00 | 0.00 | 0.00 | 0.78 | 0.00 |
+| | Run, to the last committed result | 0.27 | 0.42 | 0.79 | 4.58 | 0.73 |
+| | Sample | 0.06 | 0.12 | 0.45 | 1.91 | 0.33 |
+| | Wait | 0.45 | 0.75 | 1.92 | 7.38 | 2.92 |
+
+| Roles | Hosts | Computing, % | Kernel | Other processes | Disk wait | Hypervisor | Idle | Not idle: median; 90%; busiest | TCP segments/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| backbone | 1 | 57 | 22 | 3 | 0 | 13 | 3 | 95; 95; 95 | 23,930 |
+| catalog | 2 | 20 | 20 | 2 | 0 | 1 | 58 | 43; 61; 66 | 9,502 |
+| catalog, shard follower | 3 | 21 | 26 | 3 | 3 | 0 | 47 | 50; 52; 52 | 4,348 |
+| controller | 21 | 38 | 18 | 3 | 0 | 2 | 39 | 60; 71; 85 | 6,630 |
+| executor | 42 | 32 | 20 | 3 | 0 | 1 | 43 | 58; 69; 80 | 5,978 |
+| gateway | 65 | 35 | 14 | 2 | 0 | 2 | 47 | 51; 69; 100 | 3,990 |
+| relay | 30 | 13 | 22 | 3 | 2 | 1 | 59 | 38; 52; 58 | 5,771 |
+| sampler | 25 | 28 | 8 | 2 | 0 | 1 | 62 | 38; 47; 48 | 1,439 |
+| scheduler | 21 | 23 | 13 | 2 | 0 | 0 | 63 | 39; 43; 54 | 3,046 |
+| shard follower | 127 | 14 | 19 | 2 | 2 | 1 | 62 | 32; 58; 86 | 3,354 |
+| shard leader | 57 | 41 | 25 | 3 | 1 | 3 | 27 | 71; 88; 93 | 8,590 |
+| spare | 6 | 1 | 6 | 1 | 0 | 1 | 95 | 7; 11; 13 | 1,191 |
+
+The least times are those of the physics alone. [The kernels' own limit](crossing-programs.md#the-limit-without-hosts), with contention, is 4.4 s for the median pinned program and 1.2 s for the median large one.
+
+### Overload
+
+| | e187b596, `--scale 1.4`, 50 s | e187b596, every program crossing, 50 s | 0.7.0, every program crossing, 50 s |
+|---|---|---|---|
+| Goodput; offered | 321,339; 541,953 | 14,288; 80,441 | 10,969, and falling; 80,441 |
+| Refused, % | 12.8 | 39.6 | 17.5 |
+| Unfinished after the drain | 0 after 70 s | 891 after 50 s, at an unchanged rate | 2,391 after 10 s |
+| Rollbacks | 2,553 | 214 | 8,423 |
+| Late pairs, of those checked | 11,278 of 6,339,564 | 0 of 1,916,041 | 0 of 4,244,049 |
+| Busy, %: backbone; shard leaders; gateways | 62; 82; 87 | 97; 75; 22 | 77; 70; 20 |
+
+The load generator's timers were 188 ms late at the p99 in the first run, so it offered somewhat less. An earlier run at `--scale 1.04`, whose relays shared hosts with followers and stalled for up to 1.3 s,
+made 338,035 of 402,594/s in 70 s, with 2.2% refused, a growing queue and 5,136 rollbacks. The planner now keeps relays alone. No run lasted five minutes, and none had twice that load or half of the small programs pinned.
+
+### Power failures
+
+At `--scale 0.75` for 165 s, with 21 regions and 52 shards, the hosts of the backbone, a controller, a shard's leader and the catalog's leader lost power in turn for 15 s, and then the 67 hosts of one coordinator.
+Goodput was 282,097, and at least 255,000 in every 5 s after the first. All 122,380 accepted programs completed with right answers, 98 were refused, and there were 2,371 rollbacks. Of 11,110,236 checked pairs, 14,699 were late.
+
+| Failure | Programs whose longest gap between commits began within 5 s, and exceeded 1 s | Median; longest gap, s |
+|---|---|---|
+| The backbone | 139 | 2.8; 4.5 |
+| A controller | 107 | 1.4; 3.9 |
+| A shard's leader | 15 | 1.6; 3.7 |
+| The catalog's leader | 34 | 1.9; 6.0 |
+| A coordinator | 169 | 1.9; 8.2 |
+
+Up to 27 programs had such a gap in 5 s before the first failure, and 186 when the backbone's host returned. So these are upper bounds, and say little about a shard's leader.
+
+### Answers
+
+1. The storm is gone: 2 to 5 rollbacks per 100,000 operations, against 157. Pairs are still late when a busy shard leader stalls.
+2. An executor had under 20 ms of slack about three times in 100 s, so the lookahead cannot be shorter. It fell from 250 to 156 ms only because the controllers are less busy.
+3. [21 regions](crossing-programs.md#the-size-of-a-region) relieve the controllers, and bring the backbone near its limit.
+
+### What stands in the way
+
+- **Large programs' p99 of 12 s:** the kernels alone need 14.6 s with 21 regions, and 11.7 s with one controller. Beyond that, the backbone's core.
+- **Small programs' median of 0.35 s:** the run takes 0.27 s, of which the lookahead is 0.16 s. Their p99 is mostly the submission on the slowest gateways.
+- **400,000/s:** gateways and shard leaders. A leader was 75% busy even at 14,000/s when all programs crossed, so its cost follows its number of peers more than its operations.
