@@ -15,7 +15,14 @@ import msgspec
 
 from qlease.benchmark.gateways import Endpoint, GatewayGroup, cancel_tasks, open_gateways
 from qlease.benchmark.monitor import CounterSample, Monitor
-from qlease.model.errors import ConflictError, OverloadedError, PermissionDeniedError, ProgramRefusedError, QleaseError
+from qlease.model.errors import (
+    ConflictError,
+    OverloadedError,
+    PermissionDeniedError,
+    ProgramRefusedError,
+    QleaseError,
+    UnavailableError,
+)
 from qlease.model.program import FINAL_STATES, ProgramStatus
 from qlease.workloads.workload import WorkloadJob
 
@@ -123,7 +130,8 @@ async def obtain_tokens(gateways: GatewayGroup, token: str, accounts: Mapping[st
         async with semaphore:
             try:
                 return (await gateways.call("POST", "/v1/users", token, _CreatedUser, {"name": name})).token
-            except ConflictError:
+            except (ConflictError, UnavailableError):
+                # The user exists, or an attempt whose response was lost may have created it.
                 return (await gateways.call("POST", f"/v1/users/{name}/token", token, _CreatedUser)).token
             except PermissionDeniedError:
                 return token
