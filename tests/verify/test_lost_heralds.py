@@ -1,10 +1,15 @@
 """The ledger against the devices' traces when a worker cannot report its heralds. All times are virtual."""
 
 import pytest
+from msgspec.structs import replace
 
+from qlease.ledger.state import program_registry
 from qlease.model.program import ProgramStatus
+from qlease.model.settings import Settings
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.ledger_api import CancelProgram
+from qlease.protocol.versions import FIRST_GATED_VERSION, RELEASE_0_8_VERSION
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import (
     WAITING_SETTINGS,
@@ -149,3 +154,53 @@ def test_small_time_scale_does_not_shorten_the_wait_for_unreported_heralds():
     assert list_unlisted_heralds(cluster, job)
     cluster.simulator.run_for(900 * MILLISECOND)
     assert list_unlisted_heralds(cluster, job) == []
+
+
+def cancel_without_controller(monkeypatch, relay_count, protocol_version=RELEASE_0_8_VERSION):
+    """Crash the controller and `relay_count` relays, cancel their program, and run beyond the linger timeout."""
+    monkeypatch.setattr(program_registry, "OPEN_WORKER_LINGER_NS", 4 * SECOND)
+    layout = build_layout(build_line_testbed(4), 4, coordinator_count=3, settings=Settings(trace=True))
+    cluster = SimulatedCluster(replace(layout, protocol_version=protocol_version))
+    job = submit_mirror_program(cluster, (1, 2) * 4, gate_count=400)
+    wait_for_results(cluster, job, 5 * SECOND)
+    wait_for_herald(cluster)
+    relays = cluster.layout.list_relays()[:relay_count]
+    for name in (CONTROLLER, *relays):
+        cluster.crash_node(name)
+    cluster.call(cluster.groups[1], CancelProgram(job.id, None), ProgramStatus)
+    cluster.simulator.run_for(7 * SECOND)
+    return cluster, job, relays
+
+
+def is_in_memory(cluster, job):
+    return job.id in cluster.simulator.get_node(cluster.find_leader(cluster.groups[1])).state.programs
+
+
+@pytest.mark.parametrize("is_controller_restarted", [False, True])
+@pytest.mark.parametrize("is_leader_replaced", [False, True])
+def test_heralds_are_listed_if_the_relays_return_after_the_linger_timeout(
+    monkeypatch, is_controller_restarted, is_leader_replaced
+):
+    cluster, job, relays = cancel_without_controller(monkeypatch, 3)
+    assert list_unlisted_heralds(cluster, job)
+    if is_controller_restarted:
+        cluster.start_node(CONTROLLER)
+    if is_leader_replaced:
+        cluster.crash_node(cluster.find_leader(cluster.groups[1]))
+    cluster.simulator.run_for(2 * SECOND)
+    for name in relays[1:]:
+        cluster.start_node(name)
+    cluster.simulator.run_for(3 * SECOND)
+    assert list_unlisted_heralds(cluster, job) == []
+    assert not is_in_memory(cluster, job)
+
+
+@pytest.mark.parametrize(
+    ("relay_count", "protocol_version", "is_kept"),
+    [(1, RELEASE_0_8_VERSION, False), (2, RELEASE_0_8_VERSION, True), (2, FIRST_GATED_VERSION, False)],
+)
+def test_finished_program_of_a_lost_controller_waits_only_for_a_relay_majority(
+    monkeypatch, relay_count, protocol_version, is_kept
+):
+    cluster, job, _ = cancel_without_controller(monkeypatch, relay_count, protocol_version)
+    assert is_in_memory(cluster, job) == is_kept

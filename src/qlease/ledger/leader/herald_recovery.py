@@ -1,7 +1,7 @@
 """Fetches from the relays the heralds that a controller is late to report, so that they are listed in time for P5.
 
 Once a majority of the relays has answered, the shard has every herald up to the query, and the controller's lag ends
-only the runs with an overdue pair.
+only the runs with an overdue pair. The same answers close the runs of a finished program whose worker never reports.
 """
 
 from collections import Counter, defaultdict
@@ -10,7 +10,7 @@ from typing import Final
 
 import numpy as np
 
-from qlease.ledger.state.commands import ConfirmHeralds, ListHeralds, encode_command
+from qlease.ledger.state.commands import CloseRuns, ConfirmHeralds, ListHeralds, encode_command
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.tables import REPORT_ROW
 from qlease.model.ranges import add_range, list_missing_ranges
@@ -48,6 +48,8 @@ MAX_REPEAT_INTERVAL_NS: Final = 250 * MILLISECOND
 _REPEAT_INTERVAL_PER_SHARD_NS: Final = 7 * MILLISECOND
 # A controller that is late again within this time counts as having stayed late.
 _SCHEDULE_LIFETIME_NS: Final = SECOND
+# The interval between the queries for finished programs that are past their herald deadline.
+_CLOSING_INTERVAL_NS: Final = SECOND
 
 
 @dataclass(slots=True)
@@ -80,7 +82,7 @@ class HeraldRecovery:
         self._store = store
         self._replica = replica
         self._term = term
-        self._check_due_us = self._sweep_us = 0
+        self._check_due_us = self._closing_due_us = self._sweep_us = 0
         # During a change of the cluster map, the copies may be where either layout sends them.
         self.layouts = [state.layout]
         self._holder_groups: dict[int, tuple[list[Layout], list[list[str]]]] = {}
@@ -92,6 +94,8 @@ class HeraldRecovery:
         self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
         # By worker, its incarnation and the log time at which this leader first saw that.
         self._incarnations: dict[int, tuple[int, int]] = {}
+        # By incarnation that a finished program waits for, each holder's latest `HeraldConfirmation.before_us`.
+        self._closing_confirmations: dict[int, Counter[str]] = {}
 
     def send_queries(self, now_us: int, sweep_ns: int) -> None:
         """Ask for the heralds of the late controllers whose query is due at log time `now_us`."""
@@ -109,6 +113,9 @@ class HeraldRecovery:
                 is_repeated_soon = schedule.query_count < _FIRST_QUERY_COUNT
                 schedule.due_us = now_us + (0 if is_repeated_soon else self._compute_repeat_interval_ns() // 1000)
                 self._query_holders(worker, now_us, schedule.query_count)
+        if now_us >= self._closing_due_us and self._state.layout.protocol_version >= RELEASE_0_8_VERSION:
+            self._closing_due_us = now_us + _CLOSING_INTERVAL_NS // 1000
+            self._close_finished_runs(now_us)
 
     def query_late_controllers(self, now_us: int) -> bool:
         """Ask for every herald that a controller has not reported by `now_us`, and return whether there may be any."""
@@ -117,22 +124,64 @@ class HeraldRecovery:
             self._query_holders(worker, now_us, 1)
         return bool(workers)
 
+    def _close_finished_runs(self, now_us: int) -> None:
+        """Propose `CloseRuns` for the open runs past their herald deadline, or query for the missing confirmations.
+
+        A run may belong to any remembered incarnation of a controller, so each needs a majority of the relays.
+        """
+        state, controllers = self._state, self._list_controllers() & self._state.record.workers.keys()
+        closed_runs, unconfirmed = [], set[tuple[int, int]]()
+        for program in state.record.programs.values():
+            if program.finished_us is None:
+                continue
+            if now_us <= (deadline_us := state.compute_herald_deadline_us(program.finished_us)):
+                continue
+            for number, run in program.runs.items():
+                missing = {
+                    (worker, incarnation)
+                    for worker in controllers.intersection(run.open_workers)
+                    for incarnation in state.record.workers[worker].sequences
+                    if self._compute_majority_us(worker, self._closing_confirmations.get(incarnation, Counter()))
+                    < deadline_us
+                }
+                unconfirmed |= missing
+                if run.open_workers and not missing:
+                    closed_runs.append(number)
+        if closed_runs:
+            self._replica.propose(encode_command(CloseRuns(closed_runs)))
+        workers = {worker for worker, _ in unconfirmed}
+        self._closing_confirmations = {
+            incarnation: self._closing_confirmations.get(incarnation, Counter())
+            for worker in workers
+            for incarnation in state.record.workers[worker].sequences
+        }
+        for worker, incarnation in sorted(unconfirmed):
+            known_numbers = {incarnation: self._merge_numbers(worker, incarnation)}
+            query = HeraldQuery(state.shard, now_us, known_numbers, state.record.workers[worker].listed_heralds)
+            query.confirmed_incarnation, query.term = incarnation, self._term
+            self._send_query(worker, query, 1)
+
     def _compute_repeat_interval_ns(self) -> int:
         """A repeat is sent at the first check after its time, so this leaves out half of the time between checks."""
         interval_ns = _REPEAT_INTERVAL_PER_SHARD_NS * self._state.layout.shard_count
         return min(max(interval_ns, MIN_REPEAT_INTERVAL_NS), MAX_REPEAT_INTERVAL_NS) - QUERY_INTERVAL_NS // 2
 
     def _query_holders(self, worker: int, now_us: int, query_count: int) -> None:
-        """Ask each relay of `worker` for all heralds up to `now_us`, directly and through the followers in turn.
-
-        After the first `_FIRST_QUERY_COUNT`, the queries to a relay alternate between those two ways.
-        """
-        state, name, record = self._state, self._environment.name, self._state.record.workers[worker]
+        """Ask each relay of `worker` for all heralds up to `now_us`."""
+        state, record = self._state, self._state.record.workers[worker]
         known_numbers = {incarnation: self._merge_numbers(worker, incarnation) for incarnation in record.sequences}
         push_delay_ns = PUSH_INTERVAL_NS + self._compute_repeat_interval_ns() * (query_count >= _FIRST_QUERY_COUNT)
         query = HeraldQuery(state.shard, now_us, known_numbers, record.listed_heralds, push_delay_ns)
         if state.layout.protocol_version >= RELEASE_0_8_VERSION:
             query.confirmed_incarnation, query.term = record.incarnation, self._term
+        self._send_query(worker, query, query_count)
+
+    def _send_query(self, worker: int, query: HeraldQuery, query_count: int) -> None:
+        """Send `query` to each relay of `worker`, directly and through the followers in turn.
+
+        After the first `_FIRST_QUERY_COUNT`, the queries to a relay alternate between those two ways.
+        """
+        state, name = self._state, self._environment.name
         payload, is_first = encode_payload(Kind.HERALD_QUERY, query), query_count <= _FIRST_QUERY_COUNT
         followers = [item for item in state.layout.list_ledger_replicas(state.shard) if item != name]
         holders = sorted(set[str]().union(*self._list_holder_groups(worker)))
@@ -182,16 +231,23 @@ class HeraldRecovery:
 
     def _record_confirmation(self, holder: str, confirmation: HeraldConfirmation) -> None:
         """The command follows those with the confirmed heralds in the log."""
+        # The query of an earlier leader may have omitted heralds that it failed to commit.
+        if confirmation.term != self._term:
+            return
+        if (confirmed_us := self._closing_confirmations.get(confirmation.incarnation)) is not None:
+            confirmed_us[holder] = max(confirmed_us[holder], confirmation.before_us)
         for worker, schedule in self._schedules.items():
-            # The query of an earlier leader may have omitted heralds that it failed to commit.
-            if schedule.incarnation == confirmation.incarnation and confirmation.term == self._term:
+            if schedule.incarnation == confirmation.incarnation:
                 schedule.confirmed_us[holder] = max(schedule.confirmed_us[holder], confirmation.before_us)
-                groups = self._list_holder_groups(worker)
-                times_us = (sorted(schedule.confirmed_us[name] for name in group) for group in groups)
-                before_us = min((items[-count_majority(len(items))] for items in times_us), default=0)
+                before_us = self._compute_majority_us(worker, schedule.confirmed_us)
                 if before_us > schedule.proposed_us:
                     schedule.proposed_us = before_us
                     self._replica.propose(encode_command(ConfirmHeralds(worker, schedule.incarnation, before_us)))
+
+    def _compute_majority_us(self, worker: int, confirmed_us: Counter[str]) -> int:
+        """Return the latest time that a majority of each group of `worker`'s relays has reached in `confirmed_us`."""
+        times_us = (sorted(confirmed_us[name] for name in group) for group in self._list_holder_groups(worker))
+        return min((items[-count_majority(len(items))] for items in times_us), default=0)
 
     def _propose_copies(self, copies: list[HeraldCopy]) -> None:
         """Propose the unknown heralds of one incarnation's copies. They overtake a backlog of reports."""
@@ -244,9 +300,11 @@ class HeraldRecovery:
                         # The run has the program's present controller, and the other workers may pause their reports.
                         workers_of_run &= {self._state.programs[program.program_id].controller}
                     late_workers.update(workers_of_run)
-        return late_workers & {
-            item for layout in self.layouts for item in (layout.controller, *layout.regional_controllers)
-        }
+        return late_workers & self._list_controllers()
+
+    def _list_controllers(self) -> set[int]:
+        workers = (item for layout in self.layouts for item in (layout.controller, *layout.regional_controllers))
+        return {worker for worker in workers if worker is not None}
 
     def _list_holder_groups(self, worker: int) -> list[list[str]]:
         """Return the relays of `worker` in each of `layouts`. Finding them takes longer than handling a response."""

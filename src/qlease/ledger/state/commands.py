@@ -125,6 +125,12 @@ class ConfirmHeralds(msgspec.Struct, tag=True):
     before_us: int
 
 
+class CloseRuns(msgspec.Struct, tag=True):
+    """The log has every herald of these `runs` of finished programs, so no worker is open. From version 10 on."""
+
+    runs: list[int]
+
+
 class PostponeStall(msgspec.Struct, tag=True):
     """Restart the stall timeout of these runs, which wait for slow physics."""
 
@@ -155,6 +161,7 @@ Command = (
     | ConfirmCommit
     | ListHeralds
     | ConfirmHeralds
+    | CloseRuns
     | PostponeStall
     | AdoptLayout
     | AddTestbed

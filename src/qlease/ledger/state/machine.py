@@ -100,6 +100,11 @@ class LedgerState:
         self._leave_mirror()
         return self._registry.find_move_error(program_id)
 
+    def compute_herald_deadline_us(self, finished_us: int) -> int:
+        """Like `ProgramRegistry.compute_herald_deadline_us`."""
+        self._leave_mirror()
+        return self._registry.compute_herald_deadline_us(finished_us)
+
     def is_deferred(self, program: Program) -> bool:
         return self._runs.is_deferred(program)
 
@@ -239,6 +244,8 @@ class LedgerState:
                 self._intake.list_heralds(command)
             case commands.ConfirmHeralds():
                 self._intake.confirm_heralds(command)
+            case commands.CloseRuns():
+                self._registry.close_runs(command.runs)
             case commands.PostponeStall():
                 self._runs.postpone_stalls(command.runs)
             case ledger_api.RevokeCredentials():

@@ -17,6 +17,7 @@ from qlease.protocol.program_codec import SOURCE_SECTION
 from qlease.protocol.versions import RELEASE_0_8_VERSION
 
 # A finished program stays in memory for late heralds, and much longer if a worker may still hold some.
+# From protocol version 10 on, the longer timeout only starts the queries that precede a `CloseRuns`.
 LINGER_NS = 2 * SECOND
 OPEN_WORKER_LINGER_NS = 120 * SECOND
 REMEMBERED_CLOSED_COUNT = 1024
@@ -161,15 +162,17 @@ class ProgramRegistry:
         if record.finished_us is None or now_us - record.finished_us <= self._linger_us:
             return
         has_open_worker = any(run.open_workers for run in record.runs.values())
-        is_closed = not has_open_worker or now_us > self._compute_herald_deadline_us(record.finished_us)
-        if is_closed and not program.has_unconfirmed_states:
+        is_release_0_8 = self._layouts.get_device_view().layout.protocol_version >= RELEASE_0_8_VERSION
+        is_timed_out = not is_release_0_8 and now_us > self.compute_herald_deadline_us(record.finished_us)
+        if (is_timed_out or not has_open_worker) and not program.has_unconfirmed_states:
             self._store_closed_program(program)
-        elif (
-            not (record.has_finished_row or record.history.results)
-            and self._layouts.get_device_view().layout.protocol_version >= RELEASE_0_8_VERSION
-        ):
+        elif is_release_0_8 and not (record.has_finished_row or record.history.results):
             self._program_store.put_finished_row(_close_pages(program), record.counts, record.submitted_us)
             record.has_finished_row = True
+
+    def close_runs(self, runs: list[int]) -> None:
+        for run in self._joiner.runs.keys() & runs:
+            self._joiner.runs[run].record.runs[run].open_workers = []
 
     def evict_program(self, program: Program) -> None:
         """Delete a finished program without closing it."""
@@ -216,7 +219,7 @@ class ProgramRegistry:
         self._record.last_submitted_us = earliest_us + offset_us
         return self._record.last_submitted_us
 
-    def _compute_herald_deadline_us(self, finished_us: int) -> int:
+    def compute_herald_deadline_us(self, finished_us: int) -> int:
         """Return the log time until which open workers can report the heralds of a program that has finished.
 
         Logs up to format 4 replay with a timeout that a `time_scale` below 1 shortens, and without `resumed_us`.
