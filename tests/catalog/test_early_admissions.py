@@ -3,16 +3,19 @@
 from types import NoneType
 
 import pytest
+from msgspec.structs import replace
 
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.errors import OverloadedError
 from qlease.model.program import derive_program_id
 from qlease.model.time_units import MILLISECOND, SECOND
-from qlease.protocol.catalog_api import SCHEDULER_LEASE_S, AdmitProgram, SetDrained, UpdateUser, User
+from qlease.protocol.catalog_api import ADMISSION_LAPSE_S, SCHEDULER_LEASE_S, AdmitProgram, SetDrained, UpdateUser, User
 from qlease.protocol.ledger_api import PlaceProgram
 from qlease.protocol.versions import FIRST_GATED_VERSION
+from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.gateway import SimulatedGateway
 from tests.catalog.regions import RegionalCluster, build_program
+from tests.expected_failures import expect_failure
 
 
 def admit_program(cluster, program_id, processors=(0, 1), region=0, user="ada", version_offset=0, **fields):
@@ -32,13 +35,21 @@ def start_cluster(**options):
     return cluster
 
 
-def submit_early_program(cluster):
+def submit_early_program(cluster, user="ada", shots=0):
     """Return a job that a gateway has accepted, and whose record has not committed."""
+    program = build_program((0, 1), 0.2, 1)
+    if shots:
+        program = replace(program, source=f"{program.source} bit c = measure q0[0];", shots=shots)
     for _ in range(20):
-        job = cluster.submit_now(build_program((0, 1), 0.2, 1))
+        job = cluster.submit_now(program, user)
         if job.id not in cluster.get_state().programs:
             return job
     raise AssertionError("no program was admitted early")
+
+
+def update_quota(cluster, user, max_count):
+    request = UpdateUser(User(user, max_active_programs=max_count), fields=("max_active_programs",))
+    cluster.call(cluster.groups[0], request, User)
 
 
 def test_placement_of_a_short_program_precedes_its_record():
@@ -86,11 +97,41 @@ def test_early_programs_count_toward_a_quota_that_commits_before_their_records()
     cluster = start_cluster()
     heal = cluster.simulator.partition_network([cluster.find_scheduler(0)], cluster.groups[0])
     assert admit_program(cluster, "0a") and admit_program(cluster, "0b")
-    request = UpdateUser(User("ada", max_active_programs=1), fields=("max_active_programs",))
-    cluster.call(cluster.groups[0], request, User)
+    update_quota(cluster, "ada", 1)
     heal()
     cluster.run_for(0.2)
     assert list(cluster.get_state().programs) == ["00", "0a", "0b"]
+
+
+@pytest.mark.parametrize(
+    "delay_s",
+    [
+        pytest.param(
+            1.0,
+            marks=expect_failure(
+                "an orphan is adopted only after the admission lapse", "pytest.raises", pytest.fail.Exception
+            ),
+        ),
+        ADMISSION_LAPSE_S + 1.0,
+    ],
+)
+def test_new_quota_counts_a_sampling_program_whose_early_record_is_lost(monkeypatch, delay_s):
+    """A gateway acknowledges a quota 1 s after its commit. Without samplers, the program stays unfinished."""
+
+    async def skip_sampling(cluster, shard):
+        pass
+
+    monkeypatch.setattr(SimulatedCluster, "_run_sampler", skip_sampling)
+    cluster = start_cluster(create_gateway=SimulatedGateway)
+    update_quota(cluster, "limited", None)
+    cluster.run_for(1.5)
+    job = submit_early_program(cluster, "limited", shots=1)
+    cluster.crash_node(cluster.find_scheduler(0))
+    update_quota(cluster, "limited", len(cluster.jobs))
+    cluster.run_for(delay_s)
+    assert cluster.get_status(job).state == "running"
+    with pytest.raises(OverloadedError, match="quota"):
+        admit_program(cluster, "0a", user="limited")
 
 
 def test_early_program_completes_without_a_rollback_if_its_scheduler_fails():

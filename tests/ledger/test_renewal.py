@@ -1,6 +1,6 @@
 """Grants and heartbeats between the reports of a worker. All times are virtual."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from statistics import median
 
 import numpy as np
@@ -35,11 +35,14 @@ def test_renewals_follow_the_report_interval_and_heartbeats_accompany_reports(
     monkeypatch, report_interval_ms, expected_grant_count
 ):
     cluster, _, job = start_program(monkeypatch, report_interval_ms)
-    times_ns = defaultdict(list)
+    times_ns, herald_counts = defaultdict(list), Counter()
 
     def record_frame(source, destination, payload):
         if "worker-0" in (source, destination):
             times_ns[payload[0]].append(cluster.time_ns)
+            if payload[0] == Kind.REPORT:
+                ranges = decode_report(payload).herald_ranges
+                herald_counts[cluster.time_ns] += sum(stop - start for start, stop in ranges)
         return payload
 
     cluster.simulator.interceptor = record_frame
@@ -48,6 +51,9 @@ def test_renewals_follow_the_report_interval_and_heartbeats_accompany_reports(
     assert len(times_ns[Kind.GRANT]) == pytest.approx(expected_grant_count, abs=2)
     assert set(times_ns[Kind.HEARTBEAT]) <= set(times_ns[Kind.REPORT])
     assert min(np.diff(sorted(set(times_ns[Kind.REPORT])))) >= 0.99 * report_interval_ms * MILLISECOND
+    # An instant has one report, which is split into several frames only if each gets at least 32 heralds.
+    expected_counts = {time_ns: max(count // 32, 1) for time_ns, count in herald_counts.items()}
+    assert Counter(times_ns[Kind.REPORT]) == expected_counts
 
 
 def test_failover_with_rare_renewals_causes_no_rollback(monkeypatch):

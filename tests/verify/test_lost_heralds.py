@@ -11,6 +11,7 @@ from qlease.protocol.ledger_api import CancelProgram
 from qlease.protocol.versions import FIRST_GATED_VERSION, RELEASE_0_8_VERSION
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.simulator import START_UNIX_NS
 from tests.verify.harness import (
     WAITING_SETTINGS,
     build_line_testbed,
@@ -81,13 +82,14 @@ def test_every_herald_that_reached_an_end_is_final_in_time(inject_fault, worker_
     assert all(final_pairs[pair_id] == pairs[pair_id] for pair_id in expected_ids)
 
 
-@pytest.mark.parametrize("settings", [WAITING_SETTINGS, {}])
-def test_herald_is_dated_correctly_after_log_time_stood_still(settings):
+@pytest.mark.parametrize(("settings", "max_untraced_count"), [(WAITING_SETTINGS, 1), ({}, 0)])
+def test_herald_is_dated_correctly_after_log_time_stood_still(settings, max_untraced_count):
+    """A pair is untraced if the controller crashes after the relays have synced its copy, and before its birth."""
     cluster = create_cluster(worker_count=4, **settings)
     auditor, job = SimulatedAuditor(cluster), submit_mirror_program(cluster, (1, 2) * 4, gate_count=200)
     wait_for_results(cluster, job, 5 * SECOND)
     wait_for_herald(cluster)
-    names = [*cluster.disks, CONTROLLER]
+    names, crash_time_s = [*cluster.disks, CONTROLLER], (START_UNIX_NS + cluster.time_ns) / SECOND
     for name in names:
         cluster.crash_node(name)
     cluster.simulator.run_for(3 * SECOND)
@@ -96,7 +98,11 @@ def test_herald_is_dated_correctly_after_log_time_stood_still(settings):
         cluster.start_node(name)
     assert auditor.audit_after_recovery().violations == []
     traced_times = {record.pair_id: record.time_ns / SECOND for record, _ in list_heralds(cluster)}
-    revoked = [pair for pair in cluster.read_pairs(job) if pair.reason == "lease_revoked" and pair.id in traced_times]
+    pairs = cluster.read_pairs(job)
+    untraced = [pair for pair in pairs if pair.id not in traced_times]
+    assert len(untraced) <= max_untraced_count
+    assert all(pair.reason == "lease_revoked" and 0 <= pair.heralded_at - crash_time_s <= 0.01 for pair in untraced)
+    revoked = [pair for pair in pairs if pair.reason == "lease_revoked" and pair.id in traced_times]
     assert revoked
     assert [pair.heralded_at - traced_times[pair.id] for pair in revoked] == pytest.approx([0] * len(revoked), abs=0.01)
 

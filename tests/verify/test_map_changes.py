@@ -30,6 +30,7 @@ from qlease.verify.simulation.gateway import SimulatedGateway
 from qlease.verify.simulation.map_changes import SimulatedOperator, list_testbed_fields
 from qlease.verify.simulation.scenario import FIRST_MAP_CHANGE_SEED, run_seed
 from tests.catalog.regions import RegionalCluster, build_program
+from tests.expected_failures import expect_failure
 from tests.verify.harness import (
     assert_no_violation,
     build_line_testbed,
@@ -408,3 +409,8 @@ def test_gateway_that_reaches_only_a_scheduler_does_not_compile_for_an_old_testb
     heal_partition()
     cluster.finish_programs()
     assert job.status.testbed_version == 2
+
+
+@expect_failure("a leader fails while every path loses 30% of its packets and delays others", "violations == []")
+def test_pairs_are_final_in_time_on_a_lossy_network_while_a_host_of_an_abandoned_history_returns():
+    assert run_seed(300_000_004).report.violations == []

@@ -37,8 +37,8 @@ def test_cutoff_below_the_attempt_period_is_refused_or_met_beside_a_busy_link():
     assert job.refusal or job.is_done
 
 
-def count_rollbacks_after_backbone_slows_down(monkeypatch, turn_ns):
-    """The steps of the first slow turns are late, so their rollbacks are left out."""
+def run_with_slow_backbone(monkeypatch, turn_ns):
+    """Return the cluster and its job 3 s after each turn of the backbone has begun to take `turn_ns`."""
     cluster = SimulatedCluster(build_layout(TestbedSpec(48, build_grid_links(6, 8)), 5, region_count=2))
     job = submit_mirror_program(cluster, (0, 47), gate_count=200, executions=20, is_clifford=True)
     cluster.run_until(2 * SECOND)
@@ -50,6 +50,18 @@ def count_rollbacks_after_backbone_slows_down(monkeypatch, turn_ns):
 
     monkeypatch.setattr(BackboneScheduler, "take_schedule", take_schedule_slowly)
     cluster.simulator.run_for(3 * SECOND)
+    return cluster, job
+
+
+@expect_failure("the steps of a backbone's first slow turns are late", '["rollbacks"] == 0')
+def test_onset_of_long_backbone_turns_causes_no_rollback(monkeypatch):
+    cluster, _ = run_with_slow_backbone(monkeypatch, 150 * MILLISECOND)
+    assert cluster.get_cluster_status().counters["rollbacks"] == 0
+
+
+def count_rollbacks_after_backbone_slows_down(monkeypatch, turn_ns):
+    """The steps of the first slow turns are late, so their rollbacks are left out."""
+    cluster, job = run_with_slow_backbone(monkeypatch, turn_ns)
     before = cluster.get_status(job)
     cluster.simulator.run_for(3 * SECOND)
     after = cluster.get_status(job)
