@@ -87,9 +87,10 @@ FAULTS = {
 }
 
 
-def run_program(body, partition, inject_fault=None, shots=1, **settings):
-    """Run `body` with a fault after 0.3 s, and return its status."""
-    testbed = build_line_testbed(4, t1_ms=2000.0, t2_ms=1000.0, **CERTAIN_LINKS)
+def run_program(body, partition, inject_fault=None, shots=1, period_ms=2, **settings):
+    """Run `body` with a fault after 0.3 s, and return its status. Each pair takes `period_ms`."""
+    links = CERTAIN_LINKS | {"attempt_period_us": 1000 * period_ms}
+    testbed = build_line_testbed(4, t1_ms=2000.0, t2_ms=1000.0, **links)
     cluster = create_cluster(testbed, worker_count=4, **settings)
     cluster.run_until(SECOND)
     source, partition = f"{HEADER} {body} c = measure q;", partition * (8 // len(partition))
@@ -173,6 +174,59 @@ def test_rollback_is_left_out_of_a_chain_that_longer_routes_starve(sampling_jobs
         run_program(repeat(CONTENDED_GATES, 100), (0, 3, 0, 2, 1, 3, 1, 2), inject_fault, claim_protocol="wound-wait")
     expected_end_ns, actual_end_ns = (get_times_ns(job).max() for job in sampling_jobs)
     assert actual_end_ns == pytest.approx(expected_end_ns, rel=0.05)
+
+
+def restart_worker_twice(cluster):
+    restart_worker(cluster)
+    cluster.simulator.run_for(600 * MILLISECOND)
+    restart_worker(cluster)
+
+
+def compare_chain_ends_ms(sampling_jobs, partition, period_ms, gate_count, inject_fault):
+    """Return the sorted end times of four chains of `gate_count` gates, without and with `inject_fault`."""
+    for inject in (None, inject_fault):
+        status = run_program(repeat(CONTENDED_GATES, gate_count), partition, inject, period_ms=period_ms)
+    assert status.rollback_count
+    return [np.sort(get_times_ns(job)[-8:])[1::2] / MILLISECOND for job in sampling_jobs]
+
+
+@pytest.mark.parametrize(
+    "inject_fault",
+    [restart_worker, restart_worker_twice, FAULTS["shard paused beyond its leases"]],
+    ids=["one restart", "two restarts", "expired leases"],
+)
+@pytest.mark.parametrize("period_ms", [130, 250])
+def test_rollback_neither_adds_nor_removes_a_period_of_a_shared_link(sampling_jobs, period_ms, inject_fault):
+    """In any order, the link serves one gate per period, so no two chains end together."""
+    expected_ms, actual_ms = compare_chain_ends_ms(sampling_jobs, (1, 2), period_ms, 4, inject_fault)
+    assert actual_ms[-1] == pytest.approx(expected_ms[-1], abs=5)
+    assert np.diff(actual_ms).min() > period_ms - 5
+
+
+def test_lost_gates_on_the_middle_link_of_a_route_are_counted_once(sampling_jobs):
+    """The three-hop gates starve, so their own processors lose no step while the run continues uncommitted."""
+    inject_fault = FAULTS["shard paused beyond its leases"]
+    expected_ms, actual_ms = compare_chain_ends_ms(sampling_jobs, (0, 3, 1, 2), 20, 25, inject_fault)
+    assert actual_ms[-1] == pytest.approx(expected_ms[-1], rel=0.02)
+
+
+@expect_failure("a new epoch computes the deadlines of the waiting operations again", "assert actual_ms ==")
+def test_rollback_keeps_the_order_of_the_gates_on_a_shared_link(sampling_jobs):
+    expected_ms, actual_ms = compare_chain_ends_ms(sampling_jobs, (1, 2), 250, 2, restart_worker)
+    assert actual_ms == pytest.approx(expected_ms, abs=5)
+
+
+@expect_failure("routes with different ends on one link resume their waits independently", "assert actual_ms[-1]")
+def test_rollback_removes_no_period_of_a_link_that_different_routes_share(sampling_jobs):
+    """The link between processors 1 and 2 needs 32 periods for its 32 pairs."""
+
+    def inject_fault(cluster):
+        cluster.simulator.run_for(150 * MILLISECOND)
+        pause_nodes(cluster, cluster.groups[1], 800)
+
+    expected_ms, actual_ms = compare_chain_ends_ms(sampling_jobs, (0, 2, 1, 2), 35, 8, inject_fault)
+    assert expected_ms[-1] >= 32 * 35
+    assert actual_ms[-1] >= 32 * 35
 
 
 @pytest.mark.parametrize("fault", ["one worker paused", "controller paused", "shard paused beyond its leases"])
