@@ -191,3 +191,26 @@ python benchmarks/memory.py DIR    # meanwhile
 Commit f23f0f7 ran below its peak on 16 cores that other jobs shared, with 2 shards and 8 workers. Goodput was 41,705/s, and all 54,149
 programs gave the right answer. Memory stayed flat: the largest ledger replica had 204, 221 and 216 MiB at minutes 1, 15
 and 29, and no worker exceeded 54 MiB. The data directory grew to 28 GiB. It was not audited.
+
+## 0.7.0 against 0.6.0
+
+The setup is that of the [manual](../docs/performance.md), with seeds 921 to 923. The host stalled in the first round of 0.6.0.
+
+| Workload | Target | Remote operations/s | With 0.6.0 | CPU time per operation, us | With 0.6.0 | Ratio of the medians; target |
+|---|---|---|---|---|---|---|
+| `adjacent` | 82,000 | 74,787; 74,471; 75,351 | 20,240; 42,184; 36,747 | 80; 88; 78 | 330; 165; 190 | 2.4; 3.5 |
+| `mixed` | 53,000 | 51,394; 46,511; 49,907 | 11,978; 20,381; 13,819 | 89; 107; 91 | 542; 320; 474 | 5.2; 4.5 |
+| `pinned` | 7,000 | 8,991; 8,418; 9,408 | 2,290; 2,657; 2,446 | 208; 272; 238 | 2,467; 1,935; 2,169 | 9.1; 7.5 |
+
+`adjacent` misses both of its targets, and `mixed` that for goodput. `adjacent` gives up goodput so that [light users go first](one-share-measure.md#the-price-of-priority), and makes no more on 32 cores.
+The machine's speed varies between runs: in the second round the ratios were 1.9, 3.0 and 7.1.
+
+No run of this version had a rollback, and 98.5 to 99.4% of pairs were consumed. The ledger takes about 40% of the CPU time.
+So short a run of `pinned` favors its short routes; its [scheduler alone](data-plane.md#claims-and-bookings) sustains about 7,400/s.
+
+| | Idle wait, ms | With 0.6.0 | Programs/s | With 0.6.0 | CPU time per program, ms | With 0.6.0 |
+|---|---|---|---|---|---|---|
+| Bell circuit | 41; 46; 43 | 71; 69; 75 | 182; 166; 175 | 134; 148; 107 | 14.2; 18.5; 16.1 | 31.8; 29.4; 40.1 |
+| 20 to 100 operations on 3 to 10 qubits | 76; 89; 79 | 116; 105; 125 | 128; 123; 137 | 41; 38; 36 | 37.5; 40.6; 31.6 | 84.0; 91.7; 102.2 |
+
+The Bell circuit's median wait meets its target of 45 ms. The other wait misses 70 ms, and about 31 ms of it are physical time. CPU time is 2.0 and 2.4 times less, and the target is 3.
