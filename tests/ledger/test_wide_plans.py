@@ -6,7 +6,6 @@ from qlease.ledger.leader.plan_pieces import has_capacity
 from qlease.model.time_units import SECOND
 from qlease.protocol.node import Kind
 from qlease.protocol.reports import Grant
-from tests.expected_failures import expect_failure
 from tests.verify.harness import create_cluster, submit_mirror_program, wait_for_results
 
 
@@ -26,10 +25,7 @@ def test_wide_programs_that_start_together_get_a_grant_each(monkeypatch):
     assert max(plan_counts) == 1
 
 
-SHEDDING_FAILURE = expect_failure("the stall suspends programs for longer than pieces are kept", "any(batches)")
-
-
-@pytest.mark.parametrize("is_restarted", [pytest.param(False, marks=SHEDDING_FAILURE), True])
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_rollback_of_many_runs_sends_each_piece_at_most_once_and_only_to_a_new_process(is_restarted):
     cluster, batches = create_cluster(), []
     jobs = [submit_mirror_program(cluster, gate_count=600) for _ in range(10)]

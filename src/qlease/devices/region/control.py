@@ -63,6 +63,8 @@ class Controller(Generic[SchedulerT]):
         # The declared time that the last turn covered, and whether a child has fallen behind since.
         self._span_ns = 1
         self._is_child_behind = False
+        # When the present wait for credits times out.
+        self._credit_timeout_ns = NEVER_NS
         self._herald_count = self._pause_ns = self._idle_until_ns = 0
         seed = host.random.getrandbits(64)
         self.scheduler = scheduler_type(
@@ -178,7 +180,10 @@ class Controller(Generic[SchedulerT]):
                 for number in sorted(self._started.intersection(session.leases)):
                     host.fault_run(host.runs[number], "lease_expired")
         start_ns, (earliest_ns, horizon_ns) = events.real_ns, self._choose_interval()
-        self._pause_ns += self.scheduler.advance(earliest_ns, horizon_ns, self._turn_limit.event_count)
+        pause_ns = self.scheduler.advance(earliest_ns, horizon_ns, self._turn_limit.event_count)
+        # A wait for credits that ends by its timeout shows a stalled child, which fewer programs would not help.
+        self._pause_ns += pause_ns if start_ns < self._credit_timeout_ns else 0
+        self._credit_timeout_ns = NEVER_NS
         schedule, event_count = self.scheduler.take_schedule(), self.scheduler.take_event_count()
         events.read_clock()
         kernel_ns = events.real_ns - start_ns
@@ -227,7 +232,7 @@ class Controller(Generic[SchedulerT]):
             return due_ns
         if (credit := self._credits.compute_credit(pacing.tick_ns)).span_ns:
             return due_ns
-        self._is_child_behind = True
+        self._is_child_behind, self._credit_timeout_ns = True, credit.expires_ns
         return credit.expires_ns
 
     def _get_limit_ns(self) -> int:
