@@ -11,7 +11,9 @@
   - New runs start from a queue, for at most 2 ms in a turn. A controller no longer scans its waiting runs for each grant.
 - Wrong guess: that the backlog of grants was the whole cause. The last two changes alone left 7,164 rollbacks. A log of the timers' lateness then showed a heap of only 10 to 35 timers.
 - Result: 795 and 927 rollbacks, 141,262 and 132,564 operations, and no gap, in two runs on eight shared cores.
-- Second fix: [the schedulers limit crossing programs](../crossing-programs.md#admission), small ones too. That left 32 rollbacks, all in the first burst, with 176,251 operations.
+- Second fix: [the schedulers limit crossing programs](../crossing-programs.md#admission), small ones too. One run then had 32 rollbacks and 176,251 operations, but that did not repeat.
+  Four later runs, beside other load, had 953 to 1,242 rollbacks, 25,099 to 94,823 operations, and gaps of 1.1 to 5.6 s without a commit. The first fix alone then had 6,587, 16,444 and 11.8 s.
+  Most rollbacks are in the first burst, and an initial limit of 64 instead of 256 did not remove them.
 - A related loop: a backbone whose turns took 150 ms sent every step late. Its lead follows the median of 32 receipts, and each epoch gave it only one. It now follows three slow receipts in a row.
 - Open: a backbone whose every turn takes over 200 ms, even an empty one, is taken for silent again and again. That timeout cannot simply go, because a region computes none of its own runs meanwhile.
 - Tests: `tests/devices/test_grant_backlog.py`, `test_overloaded_backbone.py` and `tests/verify/test_starved_programs.py`.
