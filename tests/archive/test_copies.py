@@ -380,11 +380,75 @@ def test_clone_erases_nothing_until_one_take_over_that_holds_for_all_its_leaders
     wait_until(cluster, lambda: not is_in_store(cluster, later))
 
 
-@expect_failure("a backup from before the first archive names no earlier instance", "list_ids(cluster) == []")
-def test_deletion_holds_through_a_backup_from_before_the_archive(cluster):
-    (job,) = close_programs(cluster, ["researcher"])
+@pytest.mark.parametrize("cause", ["user", "retention"])
+def test_exact_clone_erases_nothing_of_an_original_that_has_run_since(cluster, cause):
+    (job,) = archive_new_programs(cluster, ["researcher"])
+    expected, clone = harness.read_program(cluster, job), copy_disks(cluster)
+    cluster.simulator.run_for(round((archiver.HEARTBEAT_INTERVAL_S + 1) * SECOND))
+    original = copy_disks(cluster)
+    run_from_disks(cluster, clone, 0)
+    harness.set_retention(cluster, 1) if cause == "retention" else delete_program(cluster, job)
+    cluster.simulator.run_for(2 * SWEEP_DELAY_S * SECOND)
+    assert_is_deleted(cluster, job)
+    assert is_in_store(cluster, job) and harness.get_status(cluster).has_foreign_objects
+    harness.set_retention(cluster, None)
+    run_from_disks(cluster, original)
+    assert harness.read_program(cluster, job) == expected and not harness.get_status(cluster).has_foreign_objects
+    assert sum(name.endswith(".heartbeat") for name in cluster.object_store.objects) == 2
+
+
+def test_reverted_machine_applies_the_deletions_since_its_snapshot(cluster):
+    (archived,) = archive_new_programs(cluster, ["researcher"])
+    harness.set_archive(cluster, after_s=3600)
+    cluster.simulator.run_for(2 * SECOND)
+    (later,) = close_programs(cluster, ["researcher"])
+    snapshot = copy_disks(cluster)
+    archive_programs(cluster)
+    for job in (archived, later):
+        delete_program(cluster, job)
+    cluster.simulator.run_for(round((archiver.HEARTBEAT_INTERVAL_S + 1) * SECOND))
+    run_from_disks(cluster, snapshot, 5)
+    assert harness.list_ids(cluster) == [] and harness.get_stored_bytes(cluster) == 0
+
+
+@expect_failure("a clone of a stopped cluster equals its restart", "assert is_in_store")
+def test_exact_clone_erases_nothing_of_an_original_that_has_not_run_since(cluster):
+    (job,) = archive_new_programs(cluster, ["researcher"])
+    run_from_disks(cluster, copy_disks(cluster), 0)
+    delete_program(cluster, job)
+    cluster.simulator.run_for(10 * SECOND)
+    assert is_in_store(cluster, job)
+
+
+@pytest.mark.parametrize("is_original_restored", [False, True])
+def test_deletion_holds_through_a_backup_from_before_the_archive_once_that_is_set_again(cluster, is_original_restored):
+    deleted, kept = close_programs(cluster, ["researcher"] * 2)
+    if is_original_restored:
+        run_from_disks(cluster, harness.back_up_shard(cluster, 98), 2)
     backup = harness.back_up_shard(cluster)
     archive_programs(cluster)
-    delete_program(cluster, job)
+    delete_program(cluster, deleted)
     run_from_disks(cluster, backup, 5)
-    assert harness.list_ids(cluster) == []
+    assert harness.list_ids(cluster) == [kept.id]
+
+
+def test_restored_cluster_serves_no_inherited_program_until_the_store_has_answered(cluster):
+    harness.set_archive(cluster, after_s=3600)
+    deleted, kept = close_programs(cluster, ["researcher"] * 2)
+    cluster.simulator.run_for(2 * SECOND)
+    backup, store = harness.back_up_shard(cluster), cluster.object_store
+    archive_programs(cluster)
+    delete_program(cluster, deleted)
+    harness.set_archive(cluster, after_s=3600)
+    store.failure_probability = 1
+    run_from_disks(cluster, backup, 2)
+    for request in (api.GetProgram(deleted.id, None), api.ListPrograms(None, 10)):
+        with pytest.raises(UnavailableError, match="which programs were deleted"):
+            call_shard(cluster, request, object)
+    (new,) = close_programs(cluster, ["researcher"])
+    assert harness.list_ids(cluster, limit=1) == [new.id]
+    store.failure_probability = 0
+    cluster.simulator.run_for(35 * SECOND)
+    store.failure_probability = 1
+    harness.restart_shard(cluster)
+    assert harness.list_ids(cluster) == [new.id, kept.id]

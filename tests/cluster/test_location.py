@@ -7,7 +7,6 @@ import pytest
 from qlease.cluster import location
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.location import record_location
-from tests.expected_failures import expect_failure
 
 
 @pytest.fixture
@@ -55,9 +54,3 @@ def test_added_adapter_and_that_of_a_container_make_no_copy(directory):
     for address in ("02:00:00:00:00:03", "02:00:00:00:00:04"):
         set_adapter("eth0", address, has_device=False)
         assert record_location(directory) == 0
-
-
-@expect_failure("an exact clone equals a restart of the original", "assert record_location")
-def test_clone_that_keeps_the_machine_id_and_the_adapters_is_a_copy(directory):
-    directory.location_file.write_bytes(directory.location_file.read_bytes())
-    assert record_location(directory) > 0

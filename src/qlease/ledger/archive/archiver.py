@@ -39,6 +39,8 @@ from qlease.storage.records.rows import HORIZON_KEY
 MAX_BUNDLE_PROGRAMS = 512
 # A bundle takes no further program once it has this size.
 BUNDLE_BYTES: Final = 64 << 20
+# A clone is recognized if its original has run for this long between the copy and the clone's start.
+HEARTBEAT_INTERVAL_S: Final = 15.0
 _MAX_RETRY_DELAY_S: Final = 30.0
 # An error is reported until its job has not failed for this long.
 _ERROR_LIFETIME_NS: Final = 5 * SECOND
@@ -76,11 +78,13 @@ class Archiver:
         self._ownership = ownership
         self._writer = ArchiveWriter(access, reader.rows, ownership)
         self._eraser = eraser = Eraser(self._writer, state, deleter)
-        self._deletions = EarlierDeletions(access, state, deleter, ownership)
+        self.deletions = EarlierDeletions(access, state, deleter, ownership)
+        reader.check_program = self.deletions.check_program
         self._scan: TombstoneScan | None = None
         self._moved_ns: int | None = None
         steps = (
-            self._deletions.delete_programs,
+            self._store_heartbeat,
+            self.deletions.delete_programs,
             self._move_programs,
             self._move_tombstones,
             eraser.expire_programs,
@@ -104,6 +108,9 @@ class Archiver:
         )
 
     async def _run_jobs(self) -> None:
+        if self._ownership.instance.is_restored:
+            # Only the founder can be found without a row, so a backup must name any other instance.
+            await self._ownership.register_instance()
         while not (self._state.record.archive_policy.url or self._state.record.archive_revision):
             await self._runner.sleep(SECOND)
         while True:
@@ -134,13 +141,19 @@ class Archiver:
                 job.error, job.failure_count = None, 0
         job.due_ns = self._runner.read_clock() + round(delay_s * SECOND)
 
+    async def _store_heartbeat(self) -> float:
+        if (url := self._state.record.archive_policy.url) is None:
+            return IDLE_S
+        await self._ownership.store_heartbeat(url)
+        return HEARTBEAT_INTERVAL_S
+
     async def _move_programs(self) -> float:
         await self._resolve_pending_bundle()
         policy, now_ns = self._state.record.archive_policy, self._runner.read_clock()
         slack_s = compute_slack_s(policy.after_s)
         if policy.url is None or (self._moved_ns is not None and now_ns - self._moved_ns < slack_s * SECOND):
             return IDLE_S
-        await self._deletions.read_store(policy.url)
+        await self.deletions.read_store(policy.url)
         before_us = self._deleter.compute_time_before(policy.after_s)
         rows = self._state.records.scan("program/", None, before_us, MAX_BUNDLE_PROGRAMS, oldest_first=True)
         groups: dict[int, dict[str, int]] = {}
@@ -148,7 +161,7 @@ class Archiver:
         for _, submitted_us, value in rows:
             await self._runner.share_loop()
             number, program = self._choose_period(submitted_us).number, decode_program(value)
-            if byte_counts[number] < BUNDLE_BYTES and program.status.id not in self._deletions.pending_ids:
+            if byte_counts[number] < BUNDLE_BYTES and program.status.id not in self.deletions.pending_ids:
                 byte_counts[number] += program.stored_bytes
                 groups.setdefault(number, {})[program.status.id] = submitted_us
         for programs in groups.values():

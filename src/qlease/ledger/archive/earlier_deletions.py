@@ -7,11 +7,18 @@ from functools import partial
 
 from qlease.ledger.archive import registry
 from qlease.ledger.archive.eraser import IDLE_S
+from qlease.ledger.archive.fetcher import FETCH_TIMEOUT_NS
 from qlease.ledger.archive.ownership import Ownership
 from qlease.ledger.archive.uploads import StoreAccess
 from qlease.ledger.leader.deletion import ProgramDeleter
+from qlease.ledger.leader.tasks import Future
 from qlease.ledger.state.commands import Evict, encode_command
 from qlease.ledger.state.machine import LedgerState
+from qlease.model.errors import UnavailableError
+
+
+class UncheckedProgramError(UnavailableError):
+    """Await `EarlierDeletions.wait_for_check`, and read again."""
 
 
 class EarlierDeletions:
@@ -26,8 +33,24 @@ class EarlierDeletions:
         self._state = state
         self._deleter = deleter
         self._ownership = ownership
-        # By URL, the `take_over_count` at which it was read.
-        self._read_counts: dict[str, int] = {}
+        # By URL, the instance and the `take_over_count` with which it was read.
+        self._read_versions: dict[str, tuple[str, int]] = {}
+        self._checked: Future[None] = Future()
+
+    def check_program(self, submitted_us: int) -> None:
+        """Raise if an earlier instance may have deleted the finished program that was submitted at `submitted_us`."""
+        if (url := self._state.record.archive_policy.url) is None:
+            return
+        if url in (lineage := self._ownership.lineage).unchecked_urls and submitted_us < lineage.inherited_before_us:
+            raise UncheckedProgramError("the deletions of earlier instances are being read from the archive")
+
+    async def wait_for_check(self) -> None:
+        if not await self._access.runner.wait_for(self._checked, FETCH_TIMEOUT_NS):
+            raise UnavailableError(
+                "this cluster is restored or copied, and has not read from its archive which programs were deleted "
+                "since; if that store is gone, run `qlease archive set none`",
+                retry_after_s=1.0,
+            )
 
     async def delete_programs(self) -> float:
         """Return the seconds until the next step."""
@@ -35,22 +58,30 @@ class EarlierDeletions:
             await self.read_store(url)
         for program_id in sorted(self.pending_ids):
             await self._delete_program(program_id)
+        # A program that another task had locked, or that has just been closed, waits for the next step.
+        is_unchecked = url in self._ownership.lineage.unchecked_urls
+        if url and is_unchecked and not any(map(self._state.program_store.find_program, self.pending_ids)):
+            await self._ownership.record_checked_url(url)
+            checked, self._checked = self._checked, Future()
+            checked.set_outcome(None)
         return IDLE_S
 
     async def read_store(self, url: str) -> None:
         ownership = self._ownership
-        lineage, instance_id, take_over_count = ownership.lineage, ownership.instance.id, ownership.take_over_count
-        if lineage.instance_ids == [instance_id] or self._read_counts.get(url) == take_over_count:
+        lineage, instance_id = ownership.lineage, ownership.instance.id
+        version = instance_id, ownership.take_over_count
+        is_founder = lineage.instance_ids == [instance_id] and lineage.founder_id == instance_id
+        if is_founder or self._read_versions.get(url) == version:
             return
-        found = await ownership.load_registry(url)
-        deleter_ids = {item for key in lineage.instance_ids for item in lineage.list_deleters(found, key, instance_id)}
+        found, creators = await ownership.load_registry(url), [ownership.instance.group, *lineage.instance_ids]
+        deleter_ids = {item for creator in creators for item in lineage.list_deleters(found, creator, instance_id)}
         for deleter_id in sorted(deleter_ids):
             list_ids = partial(registry.list_deletions, cluster_id=lineage.cluster_id, instance_id=deleter_id)
             for program_id, submitted_us in (await self._access.call_store(url, list_ids)).items():
                 await self._access.runner.share_loop()
                 if self._find_submission_us(program_id) == submitted_us:
                     self.pending_ids.add(program_id)
-        self._read_counts[url] = take_over_count
+        self._read_versions[url] = version
 
     async def _delete_program(self, program_id: str) -> None:
         """A later step finds the program gone, and removes it from `pending_ids`."""

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from qlease.ledger.archive import bundles, periods, registry
 from qlease.ledger.archive.bundles import Bundle
 from qlease.ledger.archive.periods import Lineage, Origin, PeriodRows
-from qlease.ledger.archive.registry import Claim, Instance, Registry, get_creator
+from qlease.ledger.archive.registry import Claim, Heartbeat, Instance, Registry, get_creator
 from qlease.ledger.archive.uploads import StoreAccess
 from qlease.ledger.state.commands import UpdateArchive, encode_command
 from qlease.model.errors import ArchiveDamagedError, ConflictError, QleaseError
@@ -24,13 +24,19 @@ T = TypeVar("T")
 
 
 class Ownership:
-    """`lineage` includes every change that this term has proposed, so its tasks may change it concurrently."""
+    """`lineage` includes every change that this term has proposed, so its tasks may change it concurrently.
 
-    def __init__(self, access: StoreAccess, rows: PeriodRows, instance: Instance) -> None:
+    `begin_copy` returns a new instance, for a log that the store has shown to be a clone.
+    """
+
+    def __init__(
+        self, access: StoreAccess, rows: PeriodRows, instance: Instance, begin_copy: Callable[[], Instance]
+    ) -> None:
         self.instance = instance
         self.take_over_count = 0
         self._access = access
         self._rows = rows
+        self._begin_copy = begin_copy
         self._lineage: Lineage | None = None
 
     @property
@@ -52,10 +58,31 @@ class Ownership:
         """A new instance recounts every period, because another one may have deleted programs since the copy."""
         if self.lineage.instance_ids[-1:] != [self.instance.id]:
             earlier_ids = [item for item in self.lineage.instance_ids if item != self.instance.id]
-            instance_ids = [*earlier_ids, self.instance.id]
             await self._commit_lineage(
-                instance_ids=instance_ids, recount_groups=self._list_groups(), copy_time_us=self.instance.copy_time_us
+                instance_ids=[*earlier_ids, self.instance.id],
+                recount_groups=self._list_groups(),
+                copy_time_us=self.instance.copy_time_us,
+                inherited_before_us=self._access.runner.replica.read_log_time() // 1000,
+                unchecked_urls=self.lineage.urls if earlier_ids else [],
             )
+
+    async def store_heartbeat(self, url: str) -> None:
+        """The log advances only past a heartbeat that is stored, so it cannot overtake a clone without a trace."""
+        found, instance = await self.load_registry(url), self.instance
+        if self.lineage.founder_id == instance.id and instance.group not in found.claims:
+            # A backup from before the archive names no instance, and finds the founder's deletions by this claim.
+            claim_bundles = partial(self._claim_bundles, Origin(url, instance.group), is_forced=False)
+            await self._access.call_store(url, claim_bundles)
+        stored, last = found.heartbeats.get(instance.id, []), self.lineage.heartbeat
+        if last in stored or not last.number:
+            last = Heartbeat(last.number + 1, self._access.runner.replica.environment.random.randbytes(8).hex())
+        await self._commit_lineage(heartbeat=last)
+        await self._access.call_store(url, lambda store: registry.replace_heartbeats(store, instance, stored, last))
+
+    async def record_checked_url(self, url: str) -> None:
+        """Record that the deletions of earlier instances at `url` are applied."""
+        if url in self.lineage.unchecked_urls:
+            await self._commit_lineage(unchecked_urls=[item for item in self.lineage.unchecked_urls if item != url])
 
     async def accept_store(self, url: str) -> None:
         """Give the store at `url` its identity."""
@@ -76,6 +103,11 @@ class Ownership:
             if not await self._access.call_store(url, identify):
                 raise registry.build_identity_error(url, cluster_id)
         await self._add_url(url)
+        if found.has_unknown_heartbeat(self.instance.id, self.lineage.heartbeat):
+            self.instance = self._begin_copy()
+            await self.register_instance()
+            # The caller may have decided as the earlier instance.
+            raise ConflictError(f"{url} shows that this cluster is a copy of another, which has run since the copy")
         return found
 
     async def check_ownership(self, url: str, prefix: str) -> tuple[bool, Registry]:
@@ -97,7 +129,8 @@ class Ownership:
 
         def check_and_run(store: ObjectStore) -> T:
             found = registry.read_identified_registry(store, url, self.instance.cluster_id)
-            if found.get_owner(get_creator(prefix)) != self.instance.id:
+            is_clone = found.has_unknown_heartbeat(self.instance.id, self.lineage.heartbeat)
+            if is_clone or found.get_owner(get_creator(prefix)) != self.instance.id:
                 raise build_fenced_error(url)
             return job(store)
 
@@ -110,7 +143,8 @@ class Ownership:
         """
         origins = set(self.lineage.foreign_origins)
         if present_url is not None:
-            origins.update(Origin(present_url, item) for item in self.lineage.instance_ids if item != self.instance.id)
+            creators = {self.instance.group, *self.lineage.instance_ids} - {self.instance.id}
+            origins.update(Origin(present_url, creator) for creator in creators)
         origins.update(Origin(url, get_creator(prefix)) for url, prefix in self._rows.list_job_prefixes())
         async for bundle in self._iterate_bundles():
             origins.add(Origin(bundle.url, get_creator(bundle.prefix)))

@@ -10,7 +10,7 @@ from typing import Final, NamedTuple, TypeVar
 import msgspec
 
 from qlease.ledger.archive.bundles import Bundle
-from qlease.ledger.archive.registry import Registry
+from qlease.ledger.archive.registry import Heartbeat, Registry
 from qlease.ledger.state.records import RowWrite
 from qlease.storage.records.rows import PERMANENT_PREFIX
 from qlease.storage.records.store import RecordStore
@@ -62,6 +62,7 @@ class Lineage(msgspec.Struct, frozen=True):
     Only `founder_id` claims the bundles of 0.7.0 without an admin's request. The stores at `urls` have had an identity.
     `foreign_origins` had another owner at their last check. The user rows of `recount_groups` may count too much.
     `copy_time_us` is the Unix time at which a leader in a copied directory last began an instance, or 0.
+    Earlier instances may have deleted programs from before the log time `inherited_before_us`, in `unchecked_urls`.
     """
 
     cluster_id: str
@@ -71,6 +72,9 @@ class Lineage(msgspec.Struct, frozen=True):
     foreign_origins: list[Origin] = []
     recount_groups: list[int] = []
     copy_time_us: int = 0
+    heartbeat: Heartbeat = Heartbeat()
+    inherited_before_us: int = 0
+    unchecked_urls: list[str] = []
 
     def list_deleters(self, registry: Registry, creator: str, instance_id: str) -> set[str]:
         """Return the instances whose deletion markers apply to `instance_id`, whose own deletions are in its rows."""

@@ -58,7 +58,8 @@ def refuse_store(url: str) -> ObjectStore:
 class ArchiveReader:
     """With `is_blocking`, a read fetches what the cache lacks. Otherwise it raises `CacheMissError`.
 
-    With `get_instance`, it also applies the deletion markers of other instances.
+    With `get_instance`, it also applies the deletion markers of other instances. A leader sets `check_program` to
+    `EarlierDeletions.check_program`.
     """
 
     def __init__(
@@ -70,6 +71,7 @@ class ArchiveReader:
     ) -> None:
         self.rows = PeriodRows(state.records)
         self.index = ProgramIndex(state.records.get, lambda: state.record.archive_revision)
+        self.check_program: Callable[[int], None] = lambda _: None
         self._state = state
         self._open_store = open_store
         self._is_blocking = is_blocking

@@ -4,7 +4,10 @@ An *instance* is one history of a shard in one data directory. A restore, a forc
 each begin another. A bundle's prefix names the instance that is its *creator*, which owns it until another one stores
 a *claim*. The bundles of releases up to 0.7.0 have the shard's name as their creator, and so need a claim.
 
-The objects are empty, so one listing shows the identity and the claims together. The functions with a `store` block.
+An exact clone has the instance of its original. So each instance stores *heartbeats*, each after its log has committed
+it. Of two logs with one instance, the one that lacks a stored heartbeat is the copy.
+
+The objects are empty, so one listing shows all of them together. The functions with a `store` block.
 """
 
 import hashlib
@@ -15,6 +18,7 @@ from qlease.storage.object_store import ObjectStore, StoreUnavailableError, buil
 
 _IDENTITY_NAME: Final = "identity"
 _CLAIM_SUFFIX: Final = ".claim"
+_HEARTBEAT_SUFFIX: Final = ".heartbeat"
 
 
 class Instance(NamedTuple):
@@ -25,6 +29,7 @@ class Instance(NamedTuple):
     """
 
     cluster_id: str
+    group: str
     id: str
     is_restored: bool
     directory_time_us: int
@@ -36,11 +41,19 @@ class Claim(NamedTuple):
     instance_id: str
 
 
+class Heartbeat(NamedTuple):
+    """`nonce` differs between two logs that have both reached `number`."""
+
+    number: int = 0
+    nonce: str = ""
+
+
 class Registry(NamedTuple):
-    """`claims` is keyed by creator."""
+    """`claims` is keyed by creator, and `heartbeats` by instance."""
 
     has_identity: bool
     claims: dict[str, list[Claim]]
+    heartbeats: dict[str, list[Heartbeat]]
 
     def get_owner(self, creator: str) -> str:
         return max(self.claims[creator]).instance_id if creator in self.claims else creator
@@ -48,6 +61,10 @@ class Registry(NamedTuple):
     def list_owners(self, creator: str) -> set[str]:
         """Return the present owner and all earlier ones."""
         return {creator, *(claim.instance_id for claim in self.claims.get(creator, ()))}
+
+    def has_unknown_heartbeat(self, instance_id: str, last: Heartbeat) -> bool:
+        """Return whether `instance_id` has a heartbeat that a log with the heartbeat `last` has not committed."""
+        return any(item != last and item.number >= last.number for item in self.heartbeats.get(instance_id, ()))
 
 
 def derive_instance_id(group: str, history_id: int, cluster_id: str, directory_id: str) -> str:
@@ -64,12 +81,15 @@ def get_creator(prefix: str) -> str:
 
 
 def read_registry(store: ObjectStore, cluster_id: str) -> Registry:
-    names, claims = store.list_objects(_get_directory(cluster_id)), defaultdict(list)
+    names, claims, heartbeats = store.list_objects(_get_directory(cluster_id)), defaultdict(list), defaultdict(list)
     for name in names:
         if name.endswith(_CLAIM_SUFFIX):
             creator, number, instance_id = name.removesuffix(_CLAIM_SUFFIX).split(".")
             claims[creator].append(Claim(int(number), instance_id))
-    return Registry(_IDENTITY_NAME in names, dict(claims))
+        elif name.endswith(_HEARTBEAT_SUFFIX):
+            instance_id, number, nonce = name.removesuffix(_HEARTBEAT_SUFFIX).split(".")
+            heartbeats[instance_id].append(Heartbeat(int(number), nonce))
+    return Registry(_IDENTITY_NAME in names, dict(claims), dict(heartbeats))
 
 
 def read_identified_registry(store: ObjectStore, url: str, cluster_id: str) -> Registry:
@@ -85,6 +105,15 @@ def put_identity(store: ObjectStore, cluster_id: str) -> None:
 
 def put_claim(store: ObjectStore, cluster_id: str, creator: str, claim: Claim) -> None:
     store.put_object(f"{_get_directory(cluster_id)}/{creator}.{claim.number}.{claim.instance_id}{_CLAIM_SUFFIX}", b"")
+
+
+def replace_heartbeats(store: ObjectStore, instance: Instance, old: list[Heartbeat], new: Heartbeat) -> None:
+    def build_name(item: Heartbeat) -> str:
+        return f"{_get_directory(instance.cluster_id)}/{instance.id}.{item.number}.{item.nonce}{_HEARTBEAT_SUFFIX}"
+
+    store.put_object(build_name(new), b"")
+    for item in old:
+        store.delete_object(build_name(item))
 
 
 def put_deletion(store: ObjectStore, cluster_id: str, instance_id: str, program_id: str, submitted_us: int) -> None:

@@ -7,6 +7,7 @@ from functools import partial
 from typing import Final, NamedTuple, TypeVar
 
 from qlease.ledger.archive.archiver import Archiver
+from qlease.ledger.archive.earlier_deletions import UncheckedProgramError
 from qlease.ledger.archive.fetcher import Fetcher
 from qlease.ledger.archive.ownership import Ownership
 from qlease.ledger.archive.reader import ArchiveReader, CacheMissError, StoreOpener, refuse_store
@@ -33,6 +34,7 @@ _PROBE_PREFIX: Final = "probe"
 
 T = TypeVar("T")
 Callback = Callable[[], None]
+_Miss = CacheMissError | UncheckedProgramError
 
 
 class ArchiveDriver(NamedTuple):
@@ -68,16 +70,16 @@ def _run_inline(job: Callback, on_done: Callback) -> None:
 
 
 class _RetryingReply(Reply):
-    """Passes a `CacheMissError` to `handle_miss` instead of the caller."""
+    """Passes an error of the type `_Miss` to `handle_miss` instead of the caller."""
 
     __slots__ = ("_handle_miss",)
 
-    def __init__(self, environment: Environment, reply: Reply, handle_miss: Callable[[CacheMissError], None]) -> None:
+    def __init__(self, environment: Environment, reply: Reply, handle_miss: Callable[[_Miss], None]) -> None:
         super().__init__(environment, reply.sender, reply.request_id)
         self.proxy, self._handle_miss = reply.proxy, handle_miss
 
     def fail(self, error: QleaseError) -> None:
-        if isinstance(error, CacheMissError):
+        if isinstance(error, _Miss):
             self._handle_miss(error)
         else:
             super().fail(error)
@@ -102,7 +104,12 @@ class ArchiveService:
             # The other replicas of a copy have started by now, so none of them begins yet another instance.
             self._copy_time_us = max(self.driver.copied_us, self._replica.environment.read_wall_clock() // 1000)
         access = StoreAccess(TaskRunner(self._replica), self._open_store, self._submit_job, self.verifier)
-        return ArchiveLeader(access, self._state, self.reader, self._fetcher, self._build_instance())
+        ownership = Ownership(access, self.reader.rows, self._build_instance(), self._begin_copy)
+        return ArchiveLeader(access, self._state, self.reader, self._fetcher, ownership)
+
+    def _begin_copy(self) -> Instance:
+        self._copy_time_us = max(self._copy_time_us + 1, self._replica.environment.read_wall_clock() // 1000)
+        return self._build_instance()
 
     def _build_instance(self) -> Instance:
         superblock, driver = self._replica.storage.superblock, self.driver
@@ -110,7 +117,9 @@ class ArchiveService:
         directory_id = driver.directory_id + (f"@{self._copy_time_us}" if self._copy_time_us else "")
         instance_id = derive_instance_id(group, superblock.history_id, driver.cluster_id, directory_id)
         is_restored = bool(superblock.restored_member_ids or superblock.first_log_index or self._copy_time_us)
-        return Instance(driver.cluster_id, instance_id, is_restored, driver.directory_time_us, self._copy_time_us)
+        return Instance(
+            driver.cluster_id, group, instance_id, is_restored, driver.directory_time_us, self._copy_time_us
+        )
 
     def _open_store(self, url: str) -> ObjectStore:
         return self.driver.open_store(url)
@@ -123,11 +132,11 @@ class ArchiveLeader:
     """The archive's work of one term, which ends with `runner`."""
 
     def __init__(
-        self, access: StoreAccess, state: LedgerState, reader: ArchiveReader, fetcher: Fetcher, instance: Instance
+        self, access: StoreAccess, state: LedgerState, reader: ArchiveReader, fetcher: Fetcher, ownership: Ownership
     ) -> None:
         self.runner = access.runner
         self.deleter = ProgramDeleter(self.runner, state, reader)
-        self._ownership = Ownership(access, reader.rows, instance)
+        self._ownership = ownership
         self.archiver = Archiver(access, state, reader, self.deleter, self._ownership)
         self._access = access
         self._state = state
@@ -139,8 +148,10 @@ class ArchiveLeader:
     def handle_request(self, handle: Callable[[Reply], None], reply: Reply) -> None:
         """Call `handle`, and call it again each time that the cache has what it lacked. It must be idempotent."""
 
-        def handle_miss(miss: CacheMissError) -> None:
-            fetch = partial(self._fetcher.fetch_values, self.runner, [miss])
+        def handle_miss(miss: _Miss) -> None:
+            fetch: Callable[[], Awaitable[object]] = self.archiver.deletions.wait_for_check
+            if isinstance(miss, CacheMissError):
+                fetch = partial(self._fetcher.fetch_values, self.runner, [miss])
             self._start_request(reply, fetch, lambda _: self.handle_request(handle, reply))
 
         with fail_on_error(retrying_reply := _RetryingReply(self.runner.replica.environment, reply, handle_miss)):

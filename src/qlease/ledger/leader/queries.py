@@ -81,6 +81,8 @@ class LedgerQueries:
         if isinstance(program, Program | ClosedProgram):
             owner = program.record.user if isinstance(program, Program) else program.status.user
             if user in (None, owner):
+                if isinstance(program, ClosedProgram):
+                    self._archive.check_program(round(program.status.submitted_at * 1e6))
                 stored_digest = program.record.digest if isinstance(program, Program) else program.digest
                 if digest is not None and stored_digest not in (digest, UNKNOWN_DIGEST):
                     raise ConflictError(f"the idempotency key belongs to program {program_id}, which has another body")
@@ -179,9 +181,9 @@ class LedgerQueries:
         if is_unfinished:
             unfinished = [program for program in live if program.record.finished_us is None]
             return [extrapolate_fidelity(program.build_status(include_counts=False)) for program in unfinished[:limit]]
-        statuses = {
-            program.status.id: program.status for program in self._program_store.list_programs(user, before_us, limit)
-        }
+        if closed := self._program_store.list_programs(user, before_us, limit):
+            self._archive.check_program(round(closed[-1].status.submitted_at * 1e6))
+        statuses = {program.status.id: program.status for program in closed}
         statuses |= {program.record.program_id: program.build_status(include_counts=False) for program in live[:limit]}
         newest = sorted(statuses.values(), key=lambda status: -status.submitted_at)[:limit]
         return list(map(extrapolate_fidelity, newest))
