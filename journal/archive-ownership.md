@@ -19,7 +19,7 @@ Only the last option was built.
 | A random ID in a file | It is copied too |
 | **A hash of the history ID and, on one machine, of the directory's path and inode** | Chosen. It needs no stored state |
 
-A forced recovery and a renamed directory also count as copies. That errs toward keeping data, and one command undoes it. A cloned machine is not recognized.
+A forced recovery and a renamed directory also count as copies. That errs toward keeping data, and one command undoes it. [Clones](bugs/copy-erased-programs-of-the-original.md) need more.
 
 A bundle's prefix names its creator, so ownership costs no row. A take-over stores one *claim* for each creator and store, beside the store's identity, and one listing returns both. Separate requests could have
 found the identity before an unmount and "no claims" after it.

@@ -26,5 +26,6 @@ The simulator's seeds from 150,000,000 repeat, delay and refuse submissions whil
 
 **Failed attempt.** A first schedule raised the quota at a fixed time, often before the shards were added, and failed in only 3 of 20 seeds.
 
-**Why the second program of one key stays unreadable.** Both were acknowledged under one ID, and a read has only that ID and the user, so no routing can serve both. Serving the later one would change results that have been read.
-A second ID would be new in every route, pair ID and record, and no client holds it. The test is an expected failure in `tests/gateway/test_owners.py`.
+**The second program of one key.** Both were acknowledged under one ID, so no routing can serve both, and serving the later one would change results that have been read. The header `Qlease-Shard` names one of the ID's owners,
+and the audit's message gives it. I rejected a suffix of the ID: the Python client takes the ID from the status, and would then have read the other program's results without an error.
+The test is `test_both_programs_of_a_key_that_two_shards_store_are_readable`.

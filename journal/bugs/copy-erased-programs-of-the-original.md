@@ -25,6 +25,23 @@ A shard that finds another location records the time. A leader whose time is lat
 
 **Cost.** A host whose disk moves to another machine makes its shards copies when it next leads, so erasure waits for `archive take-over`.
 
-**Open.** A clone that keeps the machine's ID and its adapters' addresses reads the same bytes as the original after a restart, which must erase. So does a copy of a deployment that only 0.7.0 has run.
-
 **Tests.** `tests/cluster/test_location.py`, and `test_clone_erases_nothing_until_one_take_over_that_holds_for_all_its_leaders`.
+
+## Exact clones
+
+A block-level snapshot that starts in a container, or with the same machine ID and adapters, reads the same bytes as the original. So does a machine that is reverted to a snapshot, which then ignored its own deletion markers.
+
+I built the counter that was rejected above, without its wait. A leader commits a number and a nonce, and then stores them as an empty object, every 15 s and at the start of its term. The listing that precedes every erasure shows that object.
+A log that lacks it has forked, and begins a new instance as a copy does. The number advances only once it is stored, so a log that could not write cannot overtake the other. If both store the same number, both become copies, which erase nothing.
+
+| Rejected | Flaw |
+|---|---|
+| A heartbeat only with each move | An idle original leaves no trace |
+| A wait of one interval after each start | It closes a window of 15 s, and delays erasure after every restart. Markers would need it too, so deletions would get 503 |
+| The kernel's boot ID | It also changes at every reboot, and containers share it |
+
+**Cost.** One commit and three requests for each shard every 15 s. An idle cluster now reports a store that is down.
+
+**Open, and not fixable.** If the original has not run since the copy, the clone's disks and the store equal those of a restart, which must erase. The original then finds itself the copy.
+
+**Tests.** The three in `tests/archive/test_copies.py` with `exact_clone` or `reverted_machine` in their names; the one for a stopped original is an expected failure.

@@ -17,6 +17,17 @@ A gateway that reached neither the catalog nor a shard still trusted its copy fo
 so the first answer suffices, which also ends the wait for a silent shard. Later answers still count.
 
 Cost: while a gateway reaches no group, requests that need none, such as `/v1/me`, get 503 after 1 s instead of 30 s.
-Open: a revocation that got 503 is missed by a gateway that reaches only the shard which lacks it.
 
-Tests: `test_isolated_gateway_refuses_a_revoked_token_after_the_refresh_interval` and `test_read_does_not_wait_for_an_unrelated_shard_while_the_catalog_is_down`.
+## Without the grace period
+
+A revocation that got 503 was still missed by a gateway that reached only shards which lacked it. A gateway cannot tell a catalog that is down from one that stores revocations behind a cut.
+
+| Option | Verdict |
+|---|---|
+| Require an answer of every shard | Misses a revocation that reached none |
+| Store the revocation in a shard first | No token can be revoked while the only shard is down |
+| **Trust the copy for 1 s, and no longer** | Chosen. It removes the query of the shards and two limits |
+
+Cost: requests wait for an election of the catalog. While it lacks a majority, reads of healthy shards end after 1 s instead of 30 s. Shards still answer the query, for gateways of 0.7.0.
+
+Test: `test_revocation_that_got_503_applies_at_a_gateway_without_the_catalog`, which was an expected failure. The tests of the grace period, named above, went with it.

@@ -17,3 +17,8 @@
 
 A later tester found that `/v1/dashboard`, `/v1/cluster` and `/v1/retention` took no slot of their user. With 4,000 connections to the first, another user's Bell circuit took up to 2.6 s.
 They now do; the test is `test_concurrent_reads_of_the_aggregator_wait_in_the_gateway`.
+
+## Responses to changes
+
+Only a read's response was charged, because a refusal after a change would be false. Any large response is now charged, that of a change without a check, and a user above the limit gets 429 before the next change begins.
+The test is `test_unread_response_to_a_cancellation_counts_toward_its_users_buffered_bytes`, which was an expected failure.

@@ -1,4 +1,4 @@
-# A new quota misses an early admission whose record was lost (open)
+# A new quota misses an early admission whose record was lost
 
 **Finder.** An independent tester, on real processes, in 3 of 3 trials. Without early admissions, all 3 submissions were refused.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A gateway acknowledges a quota after 1 s, but `OrphanMonitor` adopts a program without a record only once its placement is 3 s old. `admit_early` bounds the time on the devices, and not that of sampling.
 
-**Not fixed.** The acknowledgement would have to wait for the lapse and for one adoption on every shard. A longer sleep would slow every change of a user, and still miss a shard without a leader. No fix was tried.
+**Fix.** After that second, the gateway lists the user's unfinished programs in the shards, and asks the catalog which of them have no record. It acknowledges the quota once each has one or has finished.
+A longer sleep would have slowed every such change, and still missed a shard without a leader.
 
-**Test.** `test_new_quota_counts_a_sampling_program_whose_early_record_is_lost`, whose case with 1 s is an expected failure. After 4 s the quota counts the program.
+**Cost.** One listing for each shard. With regional schedulers, the change gets 503 while a shard is down, although it is stored.
+
+**Test.** `test_new_quota_counts_a_sampling_program_whose_early_record_is_lost`, which was an expected failure.

@@ -26,5 +26,17 @@ and deletes the programs that it has with the same ID and submission time. One t
 - Rejected: writing each deletion to the former URLs too. A store that has been shut down would then block every deletion.
 - Rejected: reading the manifests of all later bundles. They also have the tombstones of retention and of programs that were never archived, and recovering those is what a backup is for.
 - Cost: one more write for each deletion of an archived program, and one listing for each ancestor after an election of a restored shard.
-- Open: the program is readable until that listing has answered. A backup from before the first `archive set` names no ancestor, one from before a change of the URL needs that `archive set` again, and 0.7.0 stored no such object.
 - Tests: `test_deletion_holds_for_a_program_that_was_archived_after_the_backup` and the three after it.
+
+## Before the store has answered, and backups from before the archive
+
+Such a program was readable until the listing had answered, which is as long as the store is down. A new instance now records the stores that it has yet to read. Until then, a read of a closed program that it inherited waits
+for up to 3 s, and gets 503. My first version answered 503 at once, which five tests met in the first milliseconds after a restore.
+A store of 0.7.0 that has no identity yet blocks nothing, because that release stored no deletions, and its backups must open.
+
+A backup from before the first `archive set` named no ancestor, because only the archive's jobs wrote the lineage. The founder now claims its shard's name in each store, and every other instance applies the deletions of that name's owners.
+A restored or copied shard writes its lineage even without an archive. Rejected: writing it in every new shard, which would not help the backups that exist.
+
+- Cost: after a restore or a forced recovery, earlier programs are unavailable while the store is, until `archive set none`.
+- Open, and not fixable: until `archive set` is repeated, such a backup equals that of a cluster which never had that store, and must serve its programs.
+- Tests: `test_restored_cluster_serves_no_inherited_program_until_the_store_has_answered` and the one before it.

@@ -23,6 +23,14 @@ And the worst route's discarded pairs counted for every edge, so a program of 11
 **Cost.** For users with `max_stored_mib` only: one round trip to the catalog's leader without a commit, and one message afterwards. A circuit with a cutoff or a minimum fidelity is planned once in the compiler.
 Those users cannot submit while any shard is down.
 
-**Open.** A new leader lacks the reservations that are under way. A program that discards far more pairs under load than on an idle testbed is not cut off, because it was accepted.
-
 **Tests.** `test_simultaneous_submissions_at_two_gateways_stay_within_the_quota` and `test_estimate_covers_the_pairs_that_a_cutoff_discards` in `tests/archive/test_quota.py`.
+
+## Elections
+
+A new leader lacked the reservations that were under way. They are now commands of the catalog, and part of its snapshot. I rejected a wait after each election for the gateways to repeat theirs, because a gateway that is cut off
+from the catalog can still commit its creation. The cost is two commits for each submission of a user with this quota, of which it waits for one. The test is `test_reservation_outlasts_an_election`.
+
+## What no admission can bound
+
+Every heralded pair must be listed, an accepted program must not fail for its load, and an attempt can miss its cutoff any number of times. So no finite estimate bounds what such a program stores, and one of the three has to give.
+The excess counts against the user's next submissions.

@@ -70,6 +70,8 @@ def test_original_reads_and_deletes_after_a_copy_has_overtaken_its_upload(cluste
     run_from_disks(cluster, original, 0)
     assert harness.read_program(cluster, kept) == expected
     call_shard(cluster, api.DeleteProgram(deleted.id, None))
+    # The exact clone has stored a heartbeat, so the original now counts as the copy.
+    harness.take_over(cluster)
     wait_until(cluster, lambda: not is_in_store(cluster, deleted))
     assert harness.read_program(cluster, kept) == expected
 

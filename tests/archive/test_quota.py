@@ -4,6 +4,7 @@ from types import NoneType
 
 import pytest
 
+from qlease.catalog.state.machine import CatalogState, ChangeReservations, encode_command
 from qlease.compiler.pipeline import compile_submission
 from qlease.gateway.submission.programs import Submitter
 from qlease.model.errors import OverloadedError, UnavailableError
@@ -18,7 +19,6 @@ from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.gateway import SimulatedGateway
 from tests.archive import harness
 from tests.cluster.harness import CIRCUIT
-from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed
 
 MIB = 1 << 20
@@ -106,8 +106,8 @@ def test_simultaneous_submissions_at_two_gateways_stay_within_the_quota(cluster)
 
 
 def test_reservation_counts_once_whatever_the_order_of_its_requests():
-    reservations = StorageReservations(0)
-    assert reservations.reserve_bytes("alice", b"first", 5, 1) == OtherReservations(0, None)
+    reservations = StorageReservations()
+    assert reservations.reserve_bytes("alice", b"first", 5, 1) == OtherReservations(0, 0)
     assert reservations.reserve_bytes("alice", b"second", 7, 4) == OtherReservations(5, 0)
     assert reservations.reserve_bytes("alice", b"first", 5, 4) == OtherReservations(0, 0)
     reservations.release_bytes("alice", b"first", 5, 4)
@@ -140,13 +140,15 @@ def test_estimate_covers_the_pairs_that_a_cutoff_discards():
     assert sum_usage(cluster) <= estimated_bytes
 
 
-@expect_failure("only the memory of the catalog's leader has the reservations", "assert others.pending_bytes")
 def test_reservation_outlasts_an_election(cluster):
     cluster.call(catalog := cluster.groups[0], ReserveStorage("researcher", b"first", MIB), OtherReservations)
     cluster.crash_node(catalog[0])
     cluster.start_node(catalog[0])
     others = cluster.call(catalog, ReserveStorage("researcher", b"second", MIB), OtherReservations)
-    assert others.pending_bytes == MIB
+    assert others == OtherReservations(MIB, None)
+    (state := CatalogState()).restore_snapshot(cluster.simulator.get_node(catalog[0]).state.create_snapshot())
+    command = encode_command(ChangeReservations(ReserveStorage("researcher", b"third", 1)))
+    assert state.apply(command, 0).pending_bytes == 2 * MIB
 
 
 def test_estimate_counts_discarded_pairs_only_on_the_edges_that_have_them():

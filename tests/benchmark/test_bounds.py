@@ -1,6 +1,7 @@
 """The bound, on cases with a closed form and against an arc formulation of the link flow."""
 
 import itertools
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ from scipy import linalg, optimize
 from qlease.model.errors import InvalidInputError
 from qlease.model.program import Submission
 from qlease.model.testbed import LinkOverride, Testbed, TestbedSpec, build_grid_links
+from qlease.workloads import link_flow
 from qlease.workloads.bounds import TestbedCapacity, compute_bound
 from qlease.workloads.profiles import profile_submission
 from qlease.workloads.workload import ProgramProfile
@@ -120,3 +122,11 @@ def test_critical_path_waits_only_for_corrections_that_a_gate_needs(between, pat
     testbed = Testbed(TestbedSpec())
     profile = profile_submission(Submission(f"qreg q[2]; cx q[0],q[1]; {between} cx q[0],q[1];", (0, 1)), testbed)
     assert TestbedCapacity(testbed).compute_critical_path_s(profile) == pytest.approx(path_ms / 1000)
+
+
+def test_only_the_last_problem_has_the_free_pairs_if_a_pinned_bottleneck_decides():
+    profiles = [build_profile([(0, 40, 100_000)], is_pinned=True), build_profile([(0, 1, 1000)])]
+    with mock.patch.object(link_flow, "_solve_restricted", wraps=link_flow._solve_restricted) as solve:
+        compute_bound(profiles, capacity := build_capacity())
+    has_all_links = [len(call.args[0]) > len(capacity.link_rates) for call in solve.call_args_list]
+    assert len(has_all_links) > 2 and sum(has_all_links) == 1

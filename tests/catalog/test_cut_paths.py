@@ -12,8 +12,8 @@ from qlease.protocol.versions import FIRST_GATED_VERSION, RELEASE_0_8_VERSION
 from qlease.runtime.rpc.requests import decode_forwarded
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.gateway import SimulatedGateway
 from tests.catalog.regions import RegionalCluster, build_program
-from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, submit_mirror_program, wait_for_results
 
 
@@ -155,10 +155,23 @@ def test_standby_sends_a_destination_only_once_the_upgrade_is_activated(version)
     assert destinations - {None} == ({"scheduler-0-c0"} if version >= RELEASE_0_8_VERSION else set())
 
 
-@expect_failure("only a region's own nodes name its active scheduler to a gateway", "assert job.status")
-def test_gateway_that_reaches_no_scheduler_of_a_region_submits_to_it():
-    cluster = RegionalCluster(coordinator_count=3)
-    cluster.simulator.partition_network(cluster.layout.rank_schedulers(0), cluster.layout.list_gateways())
-    job = cluster.submit(build_program((0, 1)))
-    cluster.run_for(10)
-    assert job.status
+def test_gateway_that_reaches_no_scheduler_of_a_region_submits_to_it_through_the_catalog():
+    cluster, request_kinds = RegionalCluster(coordinator_count=3, create_gateway=SimulatedGateway), []
+
+    def record_request(source, destination, payload):
+        if payload[0] == Kind.REQUEST and b"AdmitProgram" in payload:
+            request_kinds.append((source.partition("-")[0], destination.partition("-")[0]))
+        return payload
+
+    cluster.client.gateways = cluster.layout.list_gateways()[:1]
+    heal_partition = cluster.simulator.partition_network(cluster.layout.rank_schedulers(0), cluster.client.gateways)
+    for timeout_s in (4, 1.5):
+        job = cluster.submit(build_program((0, 1)))
+        cluster.run_for(timeout_s)
+        assert job.status
+    heal_partition()
+    cluster.submit_now(build_program((0, 1)))
+    cluster.run_for(1)
+    cluster.simulator.interceptor = record_request
+    assert cluster.submit_now(build_program((0, 1))).status and set(request_kinds) == {("gateway", "scheduler")}
+    cluster.finish_programs()

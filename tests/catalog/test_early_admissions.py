@@ -9,13 +9,12 @@ from qlease.compiler.pipeline import compile_submission
 from qlease.model.errors import OverloadedError
 from qlease.model.program import derive_program_id
 from qlease.model.time_units import MILLISECOND, SECOND
-from qlease.protocol.catalog_api import ADMISSION_LAPSE_S, SCHEDULER_LEASE_S, AdmitProgram, SetDrained, UpdateUser, User
+from qlease.protocol.catalog_api import SCHEDULER_LEASE_S, AdmitProgram, SetDrained, UpdateUser, User
 from qlease.protocol.ledger_api import PlaceProgram
 from qlease.protocol.versions import FIRST_GATED_VERSION
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.verify.simulation.gateway import SimulatedGateway
 from tests.catalog.regions import RegionalCluster, build_program
-from tests.expected_failures import expect_failure
 
 
 def admit_program(cluster, program_id, processors=(0, 1), region=0, user="ada", version_offset=0, **fields):
@@ -103,20 +102,8 @@ def test_early_programs_count_toward_a_quota_that_commits_before_their_records()
     assert list(cluster.get_state().programs) == ["00", "0a", "0b"]
 
 
-@pytest.mark.parametrize(
-    "delay_s",
-    [
-        pytest.param(
-            1.0,
-            marks=expect_failure(
-                "an orphan is adopted only after the admission lapse", "pytest.raises", pytest.fail.Exception
-            ),
-        ),
-        ADMISSION_LAPSE_S + 1.0,
-    ],
-)
-def test_new_quota_counts_a_sampling_program_whose_early_record_is_lost(monkeypatch, delay_s):
-    """A gateway acknowledges a quota 1 s after its commit. Without samplers, the program stays unfinished."""
+def test_new_quota_counts_a_sampling_program_whose_early_record_is_lost(monkeypatch):
+    """A gateway acknowledges a quota after `wait_for_records`. Without samplers, the program stays unfinished."""
 
     async def skip_sampling(cluster, shard):
         pass
@@ -128,7 +115,11 @@ def test_new_quota_counts_a_sampling_program_whose_early_record_is_lost(monkeypa
     job = submit_early_program(cluster, "limited", shots=1)
     cluster.crash_node(cluster.find_scheduler(0))
     update_quota(cluster, "limited", len(cluster.jobs))
-    cluster.run_for(delay_s)
+    cluster.run_for(1.0)
+    assert job.id not in cluster.get_state().programs
+    gateway, outcomes = cluster.simulator.get_node(cluster.layout.list_gateways()[0]), []
+    gateway._start_request(gateway._backend.wait_for_records("limited"), outcomes.append)
+    assert cluster.simulator.wait_until(lambda: outcomes, 10 * SECOND) and outcomes == [None]
     assert cluster.get_status(job).state == "running"
     with pytest.raises(OverloadedError, match="quota"):
         admit_program(cluster, "0a", user="limited")

@@ -208,3 +208,21 @@ def test_tls_needs_the_clusters_ca_file(start_gateway, tmp_path, monkeypatch):
     monkeypatch.setenv("QLEASE_CA_FILE", str(directory.ca_certificate_file))
     with connect(gateway) as client:
         assert client.submit(SOURCE).id == "ab12"
+
+
+def test_submission_moves_on_from_two_gateways_whose_compilers_are_full(start_gateway):
+    refusal = build_error(429, "overloaded", resource="compiler", retry_after_s=1.0)
+    gateways = [start_gateway(response) for response in (refusal, refusal, ACCEPTED)]
+    with connect(*gateways) as client:
+        assert client.submit(SOURCE, admission_timeout_s=0).id == "ab12"
+    assert len(set(list_keys(*gateways))) == 1 and "Qlease-First-Attempt" in gateways[2].requests[0].headers
+
+
+@pytest.mark.parametrize(("resource", "expected_count"), [("compiler", 3), ("queue", 1)])
+def test_refusal_is_final_after_three_full_gateways_or_if_it_concerns_the_cluster(
+    start_gateway, resource, expected_count
+):
+    gateways = [start_gateway(build_error(429, "overloaded", resource=resource)) for _ in range(5)]
+    with connect(*gateways) as client, pytest.raises(qlease.OverloadedError):
+        client.submit(SOURCE, admission_timeout_s=0)
+    assert len(list_keys(*gateways)) == expected_count

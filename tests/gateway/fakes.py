@@ -92,7 +92,6 @@ class FakeCluster:
         self.digests = {}
         self.tombstones = set()
         self.refusal_times = {}
-        self.min_credential_versions = {}
         self.requests = []
         self.interceptors = {}
         self.unreachable_replicas = set()
@@ -211,9 +210,6 @@ class FakeCluster:
     async def _refuse_program(self, request, replicas):
         self.refusal_times[request.program_id] = time.monotonic_ns() // 1000
         return self.programs.get(request.program_id)
-
-    async def _get_min_credential_versions(self, request, replicas):
-        return self.min_credential_versions
 
     async def _get_refusal(self, request, replicas):
         time_us = self.refusal_times.get(request.program_id)

@@ -1,7 +1,6 @@
 """The token cache, on a manual clock. Changes are made in the catalog only, as another gateway would make them."""
 
 import asyncio
-import time
 
 import pytest
 
@@ -13,17 +12,16 @@ from qlease.model.errors import AuthenticationError, UnavailableError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.protocol.catalog_api import GetCredentials, ListUnreachableShards, User
 from qlease.protocol.layout import Layout
-from qlease.protocol.ledger_api import GetMinCredentialVersions, ListPrograms
+from qlease.protocol.ledger_api import ListPrograms
 from qlease.protocol.tokens import hash_token
-from tests.expected_failures import expect_failure
 from tests.gateway.fakes import FakeCluster
 
 
 class TokenCache:
-    def __init__(self, **limits):
+    def __init__(self):
         layout = Layout(BUILT_IN_TESTBEDS["small"], (0,), (0,))
         self.now = 0.0
-        self.limits = GatewayLimits(**{"token_refresh_timeout_s": 20.0} | limits)
+        self.limits = GatewayLimits()
         self.cluster = FakeCluster(layout)
         self.authenticator = Authenticator(Backend(layout, self.cluster, 10), self.limits, lambda: self.now)
 
@@ -54,40 +52,17 @@ def test_revocation_elsewhere_applies_after_the_refresh_interval_and_outlasts_an
     asyncio.run(run_scenario(TokenCache()))
 
 
-def test_recent_token_is_served_while_the_catalog_is_silent():
+def test_requests_wait_together_for_a_silent_catalog():
     async def run_scenario(cache):
         await cache.authenticate_alice()
-        cache.cluster.interceptors[GetCredentials] = lambda request: asyncio.Event().wait()
-        assert [await cache.authenticate_alice(5) for _ in range(3)] == ["alice"] * 3
+        is_elected = asyncio.Event()
+        cache.cluster.interceptors[GetCredentials] = lambda request: is_elected.wait()
+        assert await cache.authenticate_alice(0.9) == "alice"
+        requests = [asyncio.create_task(cache.authenticate_alice(1)) for _ in range(3)]
+        assert not (await asyncio.wait(requests, timeout=0.05))[0]
+        is_elected.set()
+        assert await asyncio.gather(*requests) == ["alice"] * 3
         assert len(cache.cluster.list_requests(GetCredentials)) == 2
-
-    asyncio.run(run_scenario(TokenCache(token_refresh_timeout_s=0.01)))
-
-
-def test_gateway_that_is_cut_off_from_the_catalog_learns_of_a_revocation_from_the_shards():
-    async def run_scenario(cache):
-        version = (await cache.authenticator.authenticate("Bearer alice-token")).credential_version
-        cache.cluster.fail_requests(GetCredentials, UnavailableError("no leader"))
-        assert await cache.authenticate_alice(2) == "alice"
-        cache.cluster.min_credential_versions["alice"] = version + 1
-        with pytest.raises(UnavailableError, match="token or role has changed"):
-            await cache.authenticate_alice(cache.limits.token_refresh_s)
-        assert (await cache.authenticator.authenticate("Bearer bob-token")).user.name == "bob"
-
-    asyncio.run(run_scenario(TokenCache()))
-
-
-def test_silence_of_a_shard_is_not_cached_as_the_absence_of_a_revocation():
-    async def run_scenario(cache):
-        await cache.authenticate_alice()
-        for request_type in (GetCredentials, GetMinCredentialVersions):
-            cache.cluster.fail_requests(request_type, UnavailableError("no leader"))
-        cache.cluster.min_credential_versions["alice"] = 1
-        with pytest.raises(UnavailableError, match="no leader"):
-            await cache.authenticate_alice(2)
-        del cache.cluster.interceptors[GetMinCredentialVersions]
-        with pytest.raises(UnavailableError, match="token or role has changed"):
-            await cache.authenticate_alice(0.01)
 
     asyncio.run(run_scenario(TokenCache()))
 
@@ -108,17 +83,6 @@ def test_read_that_outlasts_its_admin_role_returns_nothing(gateway):
 
     gateway.cluster.interceptors[ListPrograms] = demote_admin
     assert gateway.admin.get("/v1/programs").status_code == 503
-
-
-def test_grace_period_ends():
-    async def run_scenario(cache):
-        await cache.authenticate_alice()
-        cache.cluster.fail_requests(GetCredentials, UnavailableError("no leader"))
-        assert await cache.authenticate_alice(cache.limits.token_grace_s - 1) == "alice"
-        with pytest.raises(UnavailableError):
-            await cache.authenticate_alice(1)
-
-    asyncio.run(run_scenario(TokenCache()))
 
 
 def test_lookup_that_overlaps_an_invalidation_is_not_cached():
@@ -168,41 +132,6 @@ def test_token_that_is_issued_during_a_refresh_is_accepted():
     asyncio.run(run_scenario(TokenCache()))
 
 
-def test_read_does_not_wait_for_an_unrelated_shard_while_the_catalog_is_down(gateway):
-    async def get_versions(request, replicas):
-        if replicas not in read_replicas:
-            timeouts.append(replicas)
-            raise UnavailableError("timed out")
-        return {}
-
-    async def get_program(request, replicas):
-        read_replicas.append(replicas)
-        return await get_stored_program(request, replicas)
-
-    cluster, read_replicas, timeouts = gateway.cluster, [], []
-    path = gateway.alice.post("/v1/programs", json={"source": "H 0\nM 0"}).headers["Location"]
-    get_stored_program, cluster._get_program = cluster._get_program, get_program
-    gateway.alice.get(path).raise_for_status()
-    cluster._get_min_credential_versions = get_versions
-    cluster.fail_requests(GetCredentials, UnavailableError("no leader"))
-    time.sleep(GatewayLimits().token_refresh_s)
-    for _ in range(20):
-        gateway.alice.get(path).raise_for_status()
-    assert len(timeouts) < 20
-
-
-def test_isolated_gateway_refuses_a_revoked_token_after_the_refresh_interval():
-    async def run_scenario(cache):
-        await cache.authenticate_alice()
-        for request_type in (GetCredentials, GetMinCredentialVersions):
-            cache.cluster.fail_requests(request_type, UnavailableError("no route"))
-        cache.cluster.token_hashes["alice"] = None
-        (outcome,) = await asyncio.gather(cache.authenticate_alice(2), return_exceptions=True)
-        assert isinstance(outcome, AuthenticationError | UnavailableError)
-
-    asyncio.run(run_scenario(TokenCache()))
-
-
 def test_submission_gets_its_lists_without_waiting_while_the_next_ones_are_fetched():
     async def run_scenario(cache):
         health = HealthMonitor(Backend(Layout(BUILT_IN_TESTBEDS["small"], (0,), (0,)), cache.cluster, 10), 60.0)
@@ -220,7 +149,6 @@ def test_submission_gets_its_lists_without_waiting_while_the_next_ones_are_fetch
     asyncio.run(run_scenario(TokenCache()))
 
 
-@expect_failure("a shard that lacks an unacknowledged revocation vouches for the token", "isinstance(outcome")
 def test_revocation_that_got_503_applies_at_a_gateway_without_the_catalog():
     async def run_scenario(cache):
         await cache.authenticate_alice()

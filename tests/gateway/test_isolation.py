@@ -14,7 +14,6 @@ from qlease.gateway.options import MIB
 from qlease.model.errors import NotFoundError
 from qlease.protocol.catalog_api import GetRetention, GetTestbed, UpdateUser
 from qlease.protocol.ledger_api import GetStorageUsage, RevokeCredentials
-from tests.expected_failures import expect_failure
 from tests.gateway.harness import assert_error, format_request, wait_until
 
 
@@ -35,12 +34,15 @@ def test_unread_listing_counts_toward_its_users_buffered_bytes(start_gateway):
     wait_until(lambda: gateway.state.buffers.total == 0)
 
 
-@expect_failure("a response is not charged once its change has committed", "gateway.state.buffers.total >")
-def test_unread_response_to_a_cancellation_counts_toward_its_users_buffered_bytes(gateway):
+def test_unread_response_to_a_cancellation_counts_toward_its_users_buffered_bytes(start_gateway):
+    gateway, path = start_gateway(max_buffered_bytes_per_user=16 * MIB), f"/v1/programs/{'a' * 24}/cancel"
     gateway.cluster.add_program("a" * 24, name="x" * 32 * MIB)
-    connection = gateway.send_raw(format_request("POST", f"/v1/programs/{'a' * 24}/cancel"))
+    connection = gateway.send_raw(format_request("POST", path))
     assert connection.recv(12, socket.MSG_PEEK | socket.MSG_WAITALL) == b"HTTP/1.1 200"
     assert gateway.state.buffers.total > 16 * MIB
+    assert_error(gateway.alice.post(path), 429, "overloaded", "buffered bytes")
+    assert read_response(connection) == 200
+    wait_until(lambda: gateway.state.buffers.total == 0)
 
 
 def test_idle_connection_does_not_keep_the_body_of_its_last_response(gateway):

@@ -17,7 +17,6 @@ from qlease.protocol import ledger_api as api
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import get_node_index
 from qlease.verify.simulated_cluster import build_layout
-from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed
 
 FIRST_LAYOUT = build_layout(build_line_testbed(2))
@@ -146,15 +145,18 @@ def test_program_behind_a_refusal_is_found_and_not_created_again(refusing_shard,
         asyncio.run(model.run_schedule())
 
 
-@expect_failure("the later shard's program of a key that release 0.7.0 created twice cannot be read", "== {0, 1}")
 def test_both_programs_of_a_key_that_two_shards_store_are_readable():
-    model = Model(0, 1)
-    model.shards[0].record, model.shards[1].record = "program 0", "program 1"
+    """Release 0.7.0 has left this state."""
+    model = Model(0, 2)
+    model.shards[0].record, model.shards[2].record = "program 0", "program 2"
     # `find_record` asserts that only one shard has a record.
     model.find_record = lambda: None
-    records = {asyncio.run(backend.call_shard(PROGRAM_ID, READ, object)) for backend in model.backends}
-    assert "program 0" in records
-    assert {index for index, shard in enumerate(model.shards) if shard.record in records} == {0, 1}
+    backend = model.backends[0]
+    views = [backend, backend.select_shard(2), backend.select_shard(0), backend]
+    records = [asyncio.run(view.call_shard(PROGRAM_ID, READ, object)) for view in views]
+    assert records == ["program 0", "program 2", "program 0", "program 0"]
+    with pytest.raises(NotFoundError):
+        asyncio.run(backend.select_shard(1).call_shard(PROGRAM_ID, READ, object))
 
 
 def test_former_owners_are_asked_once_for_an_id_and_never_for_an_unpublished_one():

@@ -150,3 +150,10 @@ def test_page_never_ends_between_programs_with_the_same_submission_time(gateway)
         listed_ids += [program["id"] for program in page]
         query["before"] = page[-1]["submitted_at"]
     assert sorted(listed_ids) == sorted(gateway.cluster.programs)
+
+
+def test_header_selects_only_a_shard_that_has_owned_the_id(gateway):
+    gateway.cluster.add_program(PROGRAM_ID)
+    shard = gateway.cluster.layout.get_shard(PROGRAM_ID)
+    assert gateway.alice.get(PROGRAM_PATH, headers={"Qlease-Shard": str(shard)}).json()["id"] == PROGRAM_ID
+    assert gateway.alice.get(PROGRAM_PATH, headers={"Qlease-Shard": str(1 - shard)}).status_code == 400

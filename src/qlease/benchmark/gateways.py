@@ -77,6 +77,9 @@ class GatewayGroup:
                 has_connected = not isinstance(error, aiohttp.ClientConnectorError)
                 request.record_failure(url, str(error) or "no response", may_have_applied=has_connected)
             except QleaseError as error:
+                if request.skip_full_gateway(url, error, len(self._urls), self._budget):
+                    self.retry_count += 1
+                    continue
                 request.record_error_response(url, error)
             self.retry_count += 1
             for delay_s in request.iterate_retry_delays_s(len(self._urls), _RETRY_TIMEOUT_S, self._budget):

@@ -21,13 +21,20 @@ from qlease.catalog.planning.scheduler import ReceivedBatch, ReceivedRequest
 from qlease.catalog.refusal_log import RefusalLog
 from qlease.catalog.regional.messages import SyncRegion
 from qlease.catalog.state.administration import ADMIN_NAME
-from qlease.catalog.state.machine import SNAPSHOT_VERSION, BootstrapAdmin, CatalogState, encode_command
+from qlease.catalog.state.machine import (
+    SNAPSHOT_VERSION,
+    BootstrapAdmin,
+    CatalogState,
+    ChangeReservations,
+    encode_command,
+)
 from qlease.catalog.summary import StatusBuilder
 from qlease.migrations.catalog.upgrade import UpgradeCoordinator, build_replay_response, replay_covered_log
-from qlease.model.errors import InvalidInputError, UnavailableError
+from qlease.model.errors import InvalidInputError, QleaseError, UnavailableError
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.catalog_api import (
     AdmitProgram,
+    CallScheduler,
     ChangeMap,
     CheckAdmission,
     CreateUser,
@@ -43,6 +50,7 @@ from qlease.protocol.catalog_api import (
     GetRetention,
     GetTestbed,
     ListUnreachableShards,
+    ListUnrecordedPrograms,
     ListUsers,
     ReleaseStorage,
     RenewAdmissions,
@@ -60,7 +68,7 @@ from qlease.protocol.layout_history import AdoptLayout, LayoutGuard, TestbedVers
 from qlease.protocol.ledger_api import GetWorkerStatus
 from qlease.protocol.node import Environment, Kind
 from qlease.protocol.ordering import GetChangeCount
-from qlease.protocol.storage_reservations import StorageReservations
+from qlease.protocol.storage_reservations import RECENT_WINDOW_S, OtherReservations
 from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.raft.service import GetReplicaStatus, ReplicatedService
 from qlease.runtime.map_follower import MapFollower
@@ -79,6 +87,8 @@ _CONTACT_CYCLE_LENGTH = 20
 # times in each, once that leaves the given time between two reads.
 _READS_PER_BATCH = 12
 _MIN_COALESCING_NS = 4 * MILLISECOND
+# As long as a gateway waits.
+_SCHEDULER_TIMEOUT_NS = 10 * SECOND
 
 _Request = (
     CreateUser
@@ -89,6 +99,8 @@ _Request = (
     | ListUnreachableShards
     | GetExcludedDevices
     | ReceivedRequest
+    | CallScheduler
+    | ListUnrecordedPrograms
     | SyncRegion
     | RenewAdmissions
     | GetMemoryLimit
@@ -144,7 +156,9 @@ class CatalogService(ReplicatedService):
         self._refusal_log = RefusalLog()
         self._hints, self._hints_expiry_ns = LeaderHints(), 0
         self._hint_count = 0
-        self._storage_reservations = StorageReservations(environment.read_clock() / SECOND)
+        self._elected_ns = 0
+        # The sender and the ID of each `CallScheduler` that is under way, so that a retransmission starts no call.
+        self._scheduler_calls: set[tuple[str, int]] = set()
         # The driver sets this. For the given time before a deadline, it then lets no message wake the process.
         self.set_coalescing: Callable[[int], None] | None = None
         replicas, preferred_leader = _choose_members(layout)
@@ -196,7 +210,8 @@ class CatalogService(ReplicatedService):
     def handle_leadership_change(self, is_leader: bool) -> None:
         self._layout_guard.check_history(self.state.layouts)
         self._leader = self._upgrade = None
-        self._storage_reservations = StorageReservations(self._read_clock_s())
+        self._elected_ns = self.environment.read_clock()
+        self._scheduler_calls.clear()
         if is_leader and ADMIN_NAME in self.state.users and self.state.replay is not None:
             self._upgrade = UpgradeCoordinator(self.replica, self.state)
         elif is_leader:
@@ -295,13 +310,14 @@ class CatalogService(ReplicatedService):
                 leader.directory.handle_sync(request, reply) if leader.directory else reply.send(None)
             case GetMemoryLimit():
                 reply.send(sum_user_limits([shard.status.memory if shard.status else None for shard in leader.shards]))
-            case ReserveStorage(user, reservation_id, byte_count):
-                reply.send(
-                    self._storage_reservations.reserve_bytes(user, reservation_id, byte_count, self._read_clock_s())
-                )
-            case ReleaseStorage(user, reservation_id, stored_bytes):
-                self._storage_reservations.release_bytes(user, reservation_id, stored_bytes, self._read_clock_s())
-                reply.send(None)
+            case ReserveStorage():
+                self._reserve_storage(request, reply)
+            case ReleaseStorage():
+                self.commit(encode_command(ChangeReservations(request)), reply)
+            case CallScheduler():
+                self._call_scheduler(leader, request, reply)
+            case ListUnrecordedPrograms(program_ids):
+                self.read(reply, lambda: [item for item in program_ids if item not in self.state.programs])
             case RenewAdmissions(program_ids):
                 leader.renew_admissions(program_ids)
                 reply.send(None)
@@ -314,8 +330,28 @@ class CatalogService(ReplicatedService):
                     )
                 )
 
-    def _read_clock_s(self) -> float:
-        return self.environment.read_clock() / SECOND
+    def _reserve_storage(self, request: ReserveStorage, reply: Reply) -> None:
+        def send_reservations(others: object) -> None:
+            assert isinstance(others, OtherReservations)
+            reply.send(OtherReservations(others.pending_bytes, None) if is_new_leader else others)
+
+        is_new_leader = self.environment.read_clock() - self._elected_ns < RECENT_WINDOW_S * SECOND
+        command = encode_command(ChangeReservations(request))
+        self.replica.propose(command, send_reservations, lambda: self.redirect(reply))
+
+    def _call_scheduler(self, leader: CatalogLeader, request: CallScheduler, reply: Reply) -> None:
+        """A region has a scheduler only while that reaches this leader, so this path exists whenever it serves."""
+
+        def send_response(result: object) -> None:
+            self._scheduler_calls.discard(key)
+            reply.fail(result) if isinstance(result, QleaseError) else reply.send(result)
+
+        if not self._layout.has_regional_schedulers or request.region >= self._layout.region_count:
+            raise UnavailableError(f"the gateway lacks the cluster map without a scheduler of region {request.region}")
+        if (key := (reply.sender, reply.request_id)) not in self._scheduler_calls:
+            self._scheduler_calls.add(key)
+            nodes = self._layout.rank_schedulers(request.region)
+            leader.client.call(nodes, request.request.copy(), msgspec.Raw, send_response, _SCHEDULER_TIMEOUT_NS)
 
     def _handle_peer_message(self, sender: str, message: Message) -> None:
         match message:

@@ -69,13 +69,16 @@ def _require_token(gateway: Gateway, handler: Handler) -> RequestHandler:
         connection.record_request(identity.user.name)
         with convert_uncommitted_refusal(request):
             gateway.rate_limiter.count_request(identity.user.name)
+            if request.method != "GET":
+                gateway.buffers.check_user(identity.user.name)
         with ExitStack() as resources:
             response = await handler(call := Call(gateway, request, identity, resources, connection.history))
+            if response.prepared:
+                return response
             # A read may have waited for the end of a partition in which its token was revoked.
-            if request.method == "GET" and not response.prepared:
+            if request.method == "GET":
                 await call.revalidate()
-                return await send_large_response(call, response)
-            return response
+            return await send_large_response(call, response)
 
     return handle_call
 

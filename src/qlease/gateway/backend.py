@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import copy
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from functools import partial
 from types import NoneType, UnionType
 from typing import Any, TypeVar, overload
 from weakref import WeakValueDictionary
@@ -11,6 +13,7 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from qlease.gateway.owners import OwnerLocator
+from qlease.gateway.scheduler_paths import SchedulerPaths
 from qlease.model.errors import (
     ConflictError,
     NotFoundError,
@@ -20,10 +23,11 @@ from qlease.model.errors import (
     UnavailableError,
 )
 from qlease.model.program import FINAL_STATES, ProgramStatus
-from qlease.protocol.catalog_api import CatalogRequest, ChangeRequest, SchedulerRequest
+from qlease.protocol.catalog_api import CatalogRequest, ChangeRequest, ListUnrecordedPrograms, SchedulerRequest
 from qlease.protocol.cluster_map import ClusterMap
 from qlease.protocol.layout import Layout
 from qlease.protocol.ledger_api import (
+    MAX_LISTED_PROGRAMS,
     CancelProgram,
     DeleteProgram,
     GetProgram,
@@ -46,6 +50,7 @@ MAX_USER_READ_COUNT = 16
 # A shard can commit a map before this gateway receives it.
 MAP_WAIT_INTERVAL_S = 0.05
 MAP_WAIT_COUNT = 40
+RECORD_WAIT_INTERVAL_S = 0.25
 
 
 class Backend:
@@ -66,7 +71,15 @@ class Backend:
             layout, lambda shard, request: self.call(self.shard_replicas[shard], request, ProgramStatus)
         )
         self._schedulers = SchedulerChooser(read_clock)
+        self._scheduler_paths = SchedulerPaths(client, timeout_s, read_clock)
+        self._fixed_shard: int | None = None
         self._load_layout(layout)
+
+    def select_shard(self, shard: int) -> "Backend":
+        """Return a view for one request, which looks for programs only in `shard`."""
+        view = copy.copy(self)
+        view._fixed_shard = shard
+        return view
 
     def apply_map(self, cluster_map: ClusterMap) -> None:
         self._load_layout(cluster_map.layout)
@@ -86,14 +99,11 @@ class Backend:
     async def call_catalog(self, request: CatalogRequest, response_type: Any) -> Any:
         if isinstance(request, ChangeRequest):
             return await self._commit_change(request, response_type)
-
-        def call(nodes: list[str]) -> Awaitable[Any]:
-            return self.client.call(nodes, request, response_type, timeout_s=self._timeout_s)
-
         try:
             if isinstance(request, SchedulerRequest):
+                call = partial(self._scheduler_paths.call_nodes, self.layout, request, response_type)
                 return await self._schedulers.call_scheduler(call, self.layout, request)
-            return await call(self.catalog_replicas)
+            return await self.client.call(self.catalog_replicas, request, response_type, timeout_s=self._timeout_s)
         except ProgramRefusedError as error:
             # Even a refusal as infeasible can rest on measured latencies.
             error.is_state_dependent = True
@@ -116,6 +126,8 @@ class Backend:
             try:
                 return await call(await self.locate_program(program_id, user))
             except ProgramMovedError:
+                if self._fixed_shard is not None:
+                    raise NotFoundError(f"program {program_id} does not exist in shard {self._fixed_shard}") from None
                 self._owners.forget_owner(program_id)
                 await asyncio.sleep(MAP_WAIT_INTERVAL_S)
         raise UnavailableError("the gateway has not received the cluster map with the added shards yet")
@@ -126,7 +138,7 @@ class Backend:
 
     async def locate_program(self, program_id: str, user: str | None) -> list[str]:
         """Return the replicas that store `program_id`, if any does."""
-        shard = await self._owners.find_owner(program_id, user)
+        shard = await self._owners.find_owner(program_id, user) if self._fixed_shard is None else self._fixed_shard
         return self.shard_replicas[shard]
 
     async def call(self, replicas: Sequence[str], request: object, response_type: Any) -> Any:
@@ -168,6 +180,23 @@ class Backend:
         """Return once every shard has committed `request`. After one shard's error, the other calls continue."""
         request = msgspec.structs.replace(request, shard_count=len(self.shard_replicas))
         await asyncio.gather(*(self.call(group, request, NoneType) for group in self.shard_replicas))
+
+    async def wait_for_records(self, user: str) -> None:
+        """Return once the catalog has a record of each program of `user` that is unfinished now and then.
+
+        A failed scheduler loses the records of its last early admissions, until the catalog adopts those programs.
+        """
+        listing = ListPrograms(user, MAX_LISTED_PROGRAMS, is_unfinished=True)
+        deadline, missing_ids = self._read_clock() + self._timeout_s, None
+        while self._read_clock() < deadline:
+            lists = await asyncio.gather(
+                *(self.call(group, listing, list[ProgramStatus]) for group in self.shard_replicas)
+            )
+            ids = [item.id for items in lists for item in items if missing_ids is None or item.id in missing_ids]
+            if not (missing_ids := set(await self.call_catalog(ListUnrecordedPrograms(ids), list[str]))):
+                return
+            await asyncio.sleep(RECORD_WAIT_INTERVAL_S)
+        raise UnavailableError(f"the catalog has no record of {len(missing_ids or ())} unfinished programs")
 
     async def _commit_change(self, request: ChangeRequest, response_type: Any) -> Any:
         deadline = time.monotonic() + self._timeout_s

@@ -61,6 +61,7 @@ WAIT_SLICE_MS = 1000
 MAX_UNQUEUED_CHUNK_BYTES = 64 * 1024
 # A listing encodes and frees this many programs in one turn of the event loop.
 PROGRAMS_PER_TURN = 500
+SHARD_HEADER = "Qlease-Shard"
 
 
 class Gateway:
@@ -181,6 +182,17 @@ class Call:
     def owner_filter(self) -> str | None:
         """The user whose programs this call may see, or None for all."""
         return None if self.user.role == "admin" else self.user.name
+
+    @property
+    def program_backend(self) -> Backend:
+        """The backend for the program in the path. Release 0.7.0 could store one ID in two of its owners."""
+        backend = self.gateway.backend
+        if (shard := self.request.headers.get(SHARD_HEADER)) is None:
+            return backend
+        owners = list(map(str, backend.layout.list_owners(self.get_program_id())))
+        if shard not in owners:
+            raise InvalidInputError(f"{SHARD_HEADER} must be a shard that has owned this ID: {', '.join(owners)}")
+        return backend.select_shard(int(shard))
 
     def require_admin(self) -> None:
         if self.user.role != "admin":

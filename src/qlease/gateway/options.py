@@ -36,8 +36,6 @@ class GatewayLimits:
     follow_timeout_s: float = 60.0
     max_wait_s: float = 60.0
     token_refresh_s: float = 1.0
-    token_refresh_timeout_s: float = 0.5
-    token_grace_s: float = 30.0
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -137,7 +137,7 @@ class GetMemoryLimit(CatalogRequest, frozen=True):
 
 
 class ReserveStorage(CatalogRequest, frozen=True):
-    """-> `storage_reservations.OtherReservations`. Only the leader's memory has them. From `RELEASE_0_8_VERSION` on."""
+    """-> `storage_reservations.OtherReservations`. The log has it too. From `RELEASE_0_8_VERSION` on."""
 
     user: str
     reservation_id: bytes
@@ -150,6 +150,19 @@ class ReleaseStorage(CatalogRequest, frozen=True):
     user: str
     reservation_id: bytes
     stored_bytes: int
+
+
+class ListUnrecordedPrograms(CatalogRequest, frozen=True):
+    """-> Those of `program_ids` that no quota counts, because they have no record. From `RELEASE_0_8_VERSION` on."""
+
+    program_ids: list[str]
+
+
+class CallScheduler(CatalogRequest, frozen=True):
+    """-> The response of the scheduler of `region` to the encoded `request`. From `RELEASE_0_8_VERSION` on."""
+
+    region: int
+    request: msgspec.Raw
 
 
 class AdmitProgram(CatalogRequest, frozen=True):

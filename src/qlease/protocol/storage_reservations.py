@@ -1,6 +1,5 @@
 """The bytes of the submissions that the shards' `StorageUsage` does not show yet."""
 
-from dataclasses import dataclass
 from typing import Final
 
 import msgspec
@@ -14,39 +13,36 @@ _MAX_PENDING_S: Final = 60.0
 class OtherReservations(msgspec.Struct, frozen=True):
     """A user's earlier submissions that are under way, and those that were stored within `RECENT_WINDOW_S`.
 
-    `recent_bytes` is None if the table is younger than that.
+    `recent_bytes` is None if the catalog's leader is younger than that, because an election can step the log time.
     """
 
     pending_bytes: int
     recent_bytes: int | None
 
 
-@dataclass(slots=True)
-class _Reservation:
+class _Reservation(msgspec.Struct, array_like=True):
     byte_count: int
     expires_s: float
     is_pending: bool = True
 
 
-class StorageReservations:
-    """Times are monotonic seconds. A repeated or reordered request for one `reservation_id` counts once."""
+class StorageReservations(msgspec.Struct):
+    """Replicated state of the catalog. A repeated or reordered request for one `reservation_id` counts once."""
 
-    def __init__(self, now_s: float) -> None:
-        self._complete_s = now_s + RECENT_WINDOW_S
-        # By user and ID, in the order of their arrival.
-        self._reservations: dict[str, dict[bytes, _Reservation]] = {}
+    # By user and ID, in the order of their arrival.
+    by_user: dict[str, dict[bytes, _Reservation]] = {}
 
     def reserve_bytes(self, user: str, reservation_id: bytes, byte_count: int, now_s: float) -> OtherReservations:
-        earlier = self._reservations.get(user, {})
-        reservations = self._reservations[user] = {key: item for key, item in earlier.items() if item.expires_s > now_s}
+        earlier = self.by_user.get(user, {})
+        reservations = self.by_user[user] = {key: item for key, item in earlier.items() if item.expires_s > now_s}
         reservations.setdefault(reservation_id, _Reservation(byte_count, now_s + _MAX_PENDING_S))
         pending_bytes, recent_bytes, is_earlier = 0, 0, True
         for key, item in reservations.items():
             is_earlier &= key != reservation_id
             pending_bytes += item.byte_count * (item.is_pending and is_earlier)
             recent_bytes += item.byte_count * (not item.is_pending)
-        return OtherReservations(pending_bytes, recent_bytes if now_s >= self._complete_s else None)
+        return OtherReservations(pending_bytes, recent_bytes)
 
     def release_bytes(self, user: str, reservation_id: bytes, stored_bytes: int, now_s: float) -> None:
         reservation = _Reservation(stored_bytes, now_s + RECENT_WINDOW_S, is_pending=False)
-        self._reservations.setdefault(user, {})[reservation_id] = reservation
+        self.by_user.setdefault(user, {})[reservation_id] = reservation

@@ -30,21 +30,25 @@ def compute_flow_time_s(
 
     Routes are added by column generation. For any resource prices, the price of the cheapest routes divided by the
     sum of the prices is a lower bound, so the result is valid even if the iteration stops early.
+    The first phase omits the free pairs. Their column for every link would put each resource into every problem, and
+    they change nothing if the demands' bottleneck leaves them enough time elsewhere.
     """
     router = _Router(processor_count, link_ends, list(demands))
-    counts = np.array([*demands.values(), free_pair_count], dtype=np.float64)
     columns = dict.fromkeys(enumerate(router.find_routes(np.ones(len(link_ends)))[1]))
-    columns.update(dict.fromkeys((len(demands), (link,)) for link in range(len(link_ends))))
     lower_bound_s = 0.0
-    for _ in range(_MAX_ITERATION_COUNT):
-        upper_bound_s, prices = _solve_restricted(list(columns), counts, pair_times_s)
-        link_prices = pair_times_s.T @ prices
-        lengths, routes = router.find_routes(link_prices)
-        lower_bound_s = max(lower_bound_s, float(counts @ np.append(lengths, link_prices.min()) / prices.sum()))
-        column_count = len(columns)
-        columns.update(dict.fromkeys(enumerate(routes)))
-        if upper_bound_s <= lower_bound_s * (1 + RELATIVE_GAP) or len(columns) == column_count:
-            break
+    for free_count in (0.0, free_pair_count) if demands and free_pair_count else (free_pair_count,):
+        counts = np.array([*demands.values(), free_count], dtype=np.float64)
+        if free_count:
+            columns.update(dict.fromkeys((len(demands), (link,)) for link in range(len(link_ends))))
+        for _ in range(_MAX_ITERATION_COUNT):
+            upper_bound_s, prices = _solve_restricted(list(columns), counts, pair_times_s)
+            link_prices = pair_times_s.T @ prices
+            lengths, routes = router.find_routes(link_prices)
+            lower_bound_s = max(lower_bound_s, float(counts @ np.append(lengths, link_prices.min()) / prices.sum()))
+            column_count = len(columns)
+            columns.update(dict.fromkeys(enumerate(routes)))
+            if upper_bound_s <= lower_bound_s * (1 + RELATIVE_GAP) or len(columns) == column_count:
+                break
     return lower_bound_s
 
 
@@ -56,12 +60,14 @@ class _Router:
         self._link_ends = link_ends
         self._link_indices = {frozenset(ends): index for index, ends in enumerate(link_ends.tolist())}
         self._pairs = pairs
+        self._sources = sorted({source for source, _ in pairs})
 
     def find_routes(self, prices: Floats) -> tuple[Floats, list[tuple[int, ...]]]:
         """Return each route's price and links. Among routes of equal price it takes one with the fewest hops."""
         weights = prices + prices.max() * 1e-9
         graph = sparse.csr_array((weights, tuple(self._link_ends.T)), shape=self._shape)
-        predecessors = csgraph.dijkstra(graph, directed=False, return_predecessors=True)[1].tolist()
+        rows = csgraph.dijkstra(graph, directed=False, indices=self._sources, return_predecessors=True)[1].tolist()
+        predecessors = dict(zip(self._sources, rows, strict=True))
         routes = []
         for source, processor in self._pairs:
             route = []

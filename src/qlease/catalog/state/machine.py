@@ -23,6 +23,8 @@ from qlease.protocol.catalog_api import (
     ChangeRequest,
     CreateUser,
     Credentials,
+    ReleaseStorage,
+    ReserveStorage,
     Retention,
     SetToken,
     UpdateUser,
@@ -32,6 +34,7 @@ from qlease.protocol.cluster_map import CommitMap
 from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutHistory
 from qlease.protocol.ordering import ChangeOrder
 from qlease.protocol.ownership import MoveWorker, Owner, merge_owners
+from qlease.protocol.storage_reservations import OtherReservations, StorageReservations
 from qlease.storage.encoding import build_newer_format_error
 
 SNAPSHOT_VERSION = 4
@@ -87,6 +90,12 @@ class RaiseCredentialVersion(Command, frozen=True):
     version: int
 
 
+class ChangeReservations(Command, frozen=True):
+    """From `RELEASE_0_8_VERSION` on."""
+
+    request: ReserveStorage | ReleaseStorage
+
+
 class PutProgram(Command, frozen=True):
     record: CatalogEntry
 
@@ -112,6 +121,7 @@ class _Snapshot(_SharedSnapshot, kw_only=True):
     change_log: ChangeLog
     replay: format2.Replay | None
     regions: RegionAssignments = msgspec.field(default_factory=RegionAssignments)
+    reservations: StorageReservations = msgspec.field(default_factory=StorageReservations)
 
 
 class _Format2Snapshot(_SharedSnapshot, kw_only=True):
@@ -132,6 +142,7 @@ _command_decoder: msgspec.msgpack.Decoder[object] = msgspec.msgpack.Decoder(
     | AdoptArchivePolicy
     | ConfirmRetention
     | RaiseCredentialVersion
+    | ChangeReservations
     | PutProgram
     | RemovePrograms
     | MoveWorker
@@ -164,6 +175,7 @@ class CatalogState:
         self.worker_owners: dict[str, Owner] = {}
         self.layouts = LayoutHistory()
         self.stored_map = CommitMap(0, b"")
+        self._reservations = StorageReservations()
         self._credential_index: CredentialIndex | None = None
         self._credential_version = self._time_us = 0
 
@@ -222,6 +234,7 @@ class CatalogState:
             change_log=self.change_log,
             replay=self.replay,
             regions=self.regions.assignments,
+            reservations=self._reservations,
         )
         return msgspec.msgpack.encode(snapshot)
 
@@ -238,7 +251,7 @@ class CatalogState:
         self.programs = {record.program_id: record for record in snapshot.programs}
         self.regions = RegionTable(self.programs, snapshot.regions)
         self.worker_owners, self.layouts = snapshot.worker_owners, snapshot.layouts
-        self.stored_map = snapshot.stored_map
+        self.stored_map, self._reservations = snapshot.stored_map, snapshot.reservations
         self._credential_version = snapshot.credential_version
         self._credential_index = None
 
@@ -247,7 +260,7 @@ class CatalogState:
             self._credential_index = CredentialIndex(self.administration)
         return self._credential_index
 
-    def _apply_command(self, command: object) -> User | QleaseError | None:
+    def _apply_command(self, command: object) -> User | OtherReservations | QleaseError | None:
         state = self.administration
         match command:
             case PutProgram(record):
@@ -257,6 +270,10 @@ class CatalogState:
                     self.programs.pop(program_id, None)
             case RegionBatch() | AssignRegion() | SetRegions() | AdoptRecord():
                 self.regions.apply_command(command, state, self._time_us)
+            case ChangeReservations(ReserveStorage(name, reservation_id, byte_count)):
+                return self._reservations.reserve_bytes(name, reservation_id, byte_count, self._time_us / 1e6)
+            case ChangeReservations(ReleaseStorage(name, reservation_id, stored_bytes)):
+                self._reservations.release_bytes(name, reservation_id, stored_bytes, self._time_us / 1e6)
             case MoveWorker(worker, owner):
                 self.worker_owners = merge_owners(self.worker_owners, {worker: owner})
             case AdoptLayout() | AddTestbed():

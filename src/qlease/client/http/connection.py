@@ -165,6 +165,9 @@ class Connection:
             except QleaseError as error:
                 if is_deletion and retried.may_have_applied and isinstance(error, NotFoundError):
                     return httpx.Response(httpx.codes.NO_CONTENT, request=request)
+                if retried.skip_full_gateway(url, error, len(self.urls), self._budget):
+                    self.skip_gateway(url)
+                    continue
                 retried.record_error_response(url, error)
                 limit_s = self._retry_timeout_s
                 if admission is not None and isinstance(error, OverloadedError):

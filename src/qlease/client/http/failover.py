@@ -7,6 +7,7 @@ or a submission's refusal with `is_state_dependent` speak for such an attempt, w
 time. Only a submission or an estimate can be refused for overload; any other request may concern a program that was
 accepted, so its 429 is retried like an outage.
 
+A refusal for full compilers concerns one gateway, so a request that has no earlier attempt tries the next ones first.
 An attempt without a response moves to the next gateway at once. An error response shows that the cluster has worked on
 the attempt, so retries after it wait and draw on the client's `RetryBudget`. See journal/client-failover.md.
 """
@@ -101,6 +102,8 @@ class RetriedRequest:
             self.headers[FIRST_ATTEMPT_HEADER] = "true"
         self.may_have_applied = False
         self._failure_count = self._error_response_count = 0
+        self._is_first_request = is_new_key or idempotency_key is None
+        self._full_gateway_urls: set[str] = set()
         self._last_failure = ""
         # The last attempt's error response, if it had one.
         self._last_error: QleaseError | None = None
@@ -131,6 +134,15 @@ class RetriedRequest:
         self.record_failure(url, error.message, may_have_applied=is_unknown)
         self._error_response_count += 1
         self._last_error = error
+
+    def skip_full_gateway(self, url: str, error: QleaseError, gateway_count: int, budget: RetryBudget) -> bool:
+        """Return whether to repeat at another gateway, at once and unchanged, the attempt that `url` has refused."""
+        if not (isinstance(error, OverloadedError) and error.resource == "compiler"):
+            return False
+        if self.may_have_applied or not self._is_first_request or url in self._full_gateway_urls:
+            return False
+        self._full_gateway_urls.add(url)
+        return len(self._full_gateway_urls) < min(gateway_count, 1 + _PROMPT_RETRY_COUNT) and budget.acquire_retry()
 
     def _is_specific_to_attempt(self, error: QleaseError) -> bool:
         has_key = "Idempotency-Key" in self.headers

@@ -1,18 +1,18 @@
-"""Maps bearer tokens to users, with a copy of the catalog's credentials that stays usable during an election."""
+"""Maps bearer tokens to users, with a recent copy of the catalog's credentials."""
 
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from aiohttp import hdrs, web
 
 from qlease.gateway.backend import Backend, mark_exception_retrieved
 from qlease.gateway.middleware.request_ids import derive_request_id, get_secret_key
 from qlease.gateway.options import GatewayLimits
-from qlease.model.errors import AuthenticationError, UnavailableError
+from qlease.model.errors import AuthenticationError
 from qlease.protocol.catalog_api import Credentials, GetCredentials, User
-from qlease.protocol.ledger_api import Caller, GetMinCredentialVersions
+from qlease.protocol.ledger_api import Caller
 from qlease.protocol.tokens import hash_token
 
 # A copy is refreshed in the background from this share of `token_refresh_s` on. The rest covers a read barrier.
@@ -31,13 +31,8 @@ class Identity(NamedTuple):
         return Caller(self.user.name, self.credential_version)
 
 
-class _Refresh(NamedTuple):
-    task: asyncio.Task[Credentials]
-    started_at: float
-
-
 class Authenticator:
-    """Trusts its copy for `token_refresh_s`, or for `token_grace_s` while the catalog does not answer and a shard does.
+    """Trusts its copy for `token_refresh_s`, and no longer: a catalog that seems down may have stored a revocation.
 
     All requests share one refresh at a time, so neither users nor invalid tokens add to the catalog's load. The
     copy alone permits only reads: the catalog and the shards check the caller of each change again when it commits.
@@ -53,37 +48,19 @@ class Authenticator:
         self._read_clock = read_clock
         self._credentials = Credentials(b"", {})
         self._verified_at = float("-inf")
-        self._refresh: _Refresh | None = None
-        self._min_versions: dict[str, int] = {}
-        self._shard_query: asyncio.Task[None] | None = None
-        self._shard_calls: dict[int, asyncio.Task[None]] = {}
-        # The start of the latest call that a shard has answered.
-        self._shards_answered_at = float("-inf")
+        self._refresh: asyncio.Task[Credentials] | None = None
 
     async def authenticate(self, authorization: str | None) -> Identity:
         """Return the identity of an `Authorization` header, or raise `AuthenticationError`."""
         token_hash = _hash_authorization(authorization)
-        now = self._read_clock()
-        known, age_s = self._credentials, now - self._verified_at
-        if token_hash not in known.users or age_s >= self._limits.token_grace_s:
+        known, age_s = self._credentials, self._read_clock() - self._verified_at
+        if token_hash not in known.users:
             return await self._look_up_token(token_hash)
-        identity = _get_identity(known, token_hash)
-        if age_s < self._limits.token_refresh_s * _EARLY_REFRESH_SHARE:
-            return identity
-        refresh = self._start_refresh()
-        if age_s < self._limits.token_refresh_s:
-            return identity
-        remaining_s = refresh.started_at + self._limits.token_refresh_timeout_s - now
-        if remaining_s > 0:
-            await asyncio.wait([refresh.task], timeout=remaining_s)
-        while not refresh.task.done() or isinstance(refresh.task.exception(), UnavailableError):
-            if self._shards_answered_at > now - self._limits.token_refresh_s:
-                return self._check_min_version(identity)
-            query = self._start_shard_query()
-            pending: list[asyncio.Task[Any]] = [task for task in (query, refresh.task) if not task.done()]
-            if query in (await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED))[0] and query.exception():
-                break
-        return _get_identity(await asyncio.shield(refresh.task), token_hash)
+        if age_s >= self._limits.token_refresh_s * _EARLY_REFRESH_SHARE:
+            refresh = self._start_refresh()
+            if age_s >= self._limits.token_refresh_s:
+                known = await asyncio.shield(refresh)
+        return _get_identity(known, token_hash)
 
     async def authenticate_request(self, request: web.Request) -> Identity:
         """Like `authenticate`, but also accept the retry of a request that has replaced or revoked its own token.
@@ -106,64 +83,32 @@ class Authenticator:
 
     async def fetch_current_credentials(self) -> Credentials:
         if self._refresh is not None:
-            await asyncio.shield(self._refresh.task)
-        return await asyncio.shield(self._start_refresh().task)
+            await asyncio.shield(self._refresh)
+        return await asyncio.shield(self._start_refresh())
 
     async def wait_for_recent_map(self) -> None:
-        """Return once the map is at most `token_refresh_s` old, or raise `UnavailableError`. It has no grace period."""
+        """Return once the map is at most `token_refresh_s` old, or raise `UnavailableError`."""
         min_verified_at = self._read_clock() - self._limits.token_refresh_s
         while self.refresh_map is not None and self._verified_at < min_verified_at:
-            await asyncio.shield(self._start_refresh().task)
+            await asyncio.shield(self._start_refresh())
 
     def invalidate_user(self, name: str) -> None:
         """Apply a change of `name`'s token or role on this gateway at once."""
         users = {token_hash: user for token_hash, user in self._credentials.users.items() if user.name != name}
         self._credentials, self._refresh = Credentials(b"", users, self._credentials.version), None
 
-    def _check_min_version(self, identity: Identity) -> Identity:
-        if identity.credential_version < self._min_versions.get(identity.user.name, 0):
-            raise UnavailableError("the user's token or role has changed, and this gateway cannot reach the catalog")
-        return identity
-
-    def _start_shard_query(self) -> asyncio.Task[None]:
-        if self._shard_query is None or self._shard_query.done():
-            self._shard_query = asyncio.create_task(self._wait_for_any_shard())
-            self._shard_query.add_done_callback(mark_exception_retrieved)
-        return self._shard_query
-
-    async def _wait_for_any_shard(self) -> None:
-        """Every shard stores a revocation before it is acknowledged, so one answer suffices. Later ones count too."""
-        calls = self._shard_calls
-        for shard, replicas in enumerate(self._backend.shard_replicas):
-            if shard not in calls or calls[shard].done():
-                calls[shard] = asyncio.create_task(self._update_min_versions(replicas))
-                calls[shard].add_done_callback(mark_exception_retrieved)
-        pending = {call for call in calls.values() if not call.done()}
-        while pending:
-            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-            if not all(call.exception() for call in done):
-                return
-        raise UnavailableError("no shard answers")
-
-    async def _update_min_versions(self, replicas: list[str]) -> None:
-        started_at = self._read_clock()
-        for user, version in (await self._backend.call(replicas, GetMinCredentialVersions(), dict[str, int])).items():
-            self._min_versions[user] = max(version, self._min_versions.get(user, 0))
-        self._shards_answered_at = max(self._shards_answered_at, started_at)
-
     async def _look_up_token(self, token_hash: bytes) -> Identity:
         if self._refresh is not None:
             # This refresh may predate the token, so it can only accept.
-            credentials = await asyncio.shield(self._refresh.task)
+            credentials = await asyncio.shield(self._refresh)
             if token_hash in credentials.users:
                 return _get_identity(credentials, token_hash)
-        return _get_identity(await asyncio.shield(self._start_refresh().task), token_hash)
+        return _get_identity(await asyncio.shield(self._start_refresh()), token_hash)
 
-    def _start_refresh(self) -> _Refresh:
+    def _start_refresh(self) -> asyncio.Task[Credentials]:
         if self._refresh is None:
-            task = asyncio.create_task(self._fetch_credentials())
-            task.add_done_callback(mark_exception_retrieved)
-            self._refresh = _Refresh(task, self._read_clock())
+            self._refresh = asyncio.create_task(self._fetch_credentials())
+            self._refresh.add_done_callback(mark_exception_retrieved)
         return self._refresh
 
     async def _fetch_credentials(self) -> Credentials:
@@ -174,7 +119,7 @@ class Authenticator:
             update = await call if self.refresh_map is None else (await asyncio.gather(call, self.refresh_map()))[0]
         finally:
             # A response that raced with an invalidation may predate it, and is not kept.
-            is_current = self._refresh is not None and self._refresh.task is task
+            is_current = self._refresh is task
             if is_current:
                 self._refresh = None
         credentials = known.apply_update(update)

@@ -51,6 +51,15 @@ class Quota:
             yield
 
     @contextmanager
+    def hold_unchecked(self, user: str, amount: int) -> Iterator[None]:
+        """Like `hold`, for an amount that cannot be refused. Any excess refuses the later charges."""
+        self._add_amount(user, amount)
+        try:
+            yield
+        finally:
+            self._add_amount(user, -amount)
+
+    @contextmanager
     def open_account(self, user: str) -> Iterator[Callable[[int], None]]:
         """Yield a function that charges an amount to `user` until the block ends, or raises `OverloadedError`."""
         balance = 0
@@ -65,6 +74,10 @@ class Quota:
             yield charge
         finally:
             self._add_amount(user, -balance)
+
+    def check_user(self, user: str) -> None:
+        """Raise `OverloadedError` if `user` holds more than the limits allow."""
+        self._check_limits(self._amounts[user], self.total)
 
     def _check_limits(self, user_amount: int, total: int) -> None:
         if user_amount > self._user_limit:

@@ -24,7 +24,7 @@ logger = logging.getLogger(__name__)
 WRITE_SLICE_BYTES = 128 * 1024
 # A stream starts no further slice after this much of its turn.
 MAX_TURN_S = 0.001
-# A larger response to a read counts toward its user's buffered bytes until it is sent.
+# A larger response counts toward its user's buffered bytes until it is sent.
 MAX_UNCHARGED_BYTES = 16 * 1024
 # The fields of a program object that may be stored as outputs of the same name.
 COUNTS_FIELDS = ("counts", "point_counts")
@@ -63,11 +63,16 @@ async def send_chunks(call: Call, chunks: Chunks, response: web.StreamResponse) 
 
 
 async def send_large_response(call: Call, response: web.StreamResponse) -> web.StreamResponse:
-    """Send a `response` that has a large body in memory, or raise `OverloadedError`. Return any other one unsent."""
+    """Send a `response` that has a large body in memory, and return any other one unsent.
+
+    Only a read raises `OverloadedError`, because a change has taken effect by now.
+    """
     body = response.body if isinstance(response, web.Response) else None
     if not isinstance(body, bytes) or len(body) <= MAX_UNCHARGED_BYTES:
         return response
-    call.hold_quota(call.gateway.buffers, len(body))
+    buffers = call.gateway.buffers
+    hold = buffers.hold if call.request.method == "GET" else buffers.hold_unchecked
+    call.resources.enter_context(hold(call.user.name, len(body)))
     stream = web.StreamResponse(status=response.status, headers=response.headers)
     stream.content_length = len(body)
     await stream.prepare(call.request)
@@ -78,7 +83,7 @@ async def send_large_response(call: Call, response: web.StreamResponse) -> web.S
 
 
 async def read_output(call: Call, program_id: str, name: str) -> Chunks:
-    backend = call.gateway.backend
+    backend = call.program_backend
     request = ReadBlob(program_id, call.owner_filter, name)
     async for batch in iterate_batches(backend, await backend.locate_program(program_id, call.owner_filter), request):
         for index, piece in enumerate(batch.pieces, batch.first_index):

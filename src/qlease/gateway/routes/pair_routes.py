@@ -14,7 +14,7 @@ async def get_pair(call: Call) -> web.StreamResponse:
     program_id, pair_id, start = call.get_program_id(), call.request.match_info["pair_id"], 0
     while True:
         request = ReadPairs(program_id, call.owner_filter, start)
-        page = await call.gateway.backend.call_shard(program_id, request, PairPage)
+        page = await call.program_backend.call_shard(program_id, request, PairPage)
         if (pair := find_pair(page, pair_id)) is not None:
             return build_json_response(pair)
         if page.is_last:

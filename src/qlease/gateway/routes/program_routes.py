@@ -72,7 +72,7 @@ async def get_program(call: Call) -> web.StreamResponse:
 async def fetch_program(call: Call, wait_ms: int = 0) -> ProgramStatus:
     """Return the program that the request's path names."""
     request = GetProgram(call.get_program_id(), call.owner_filter, wait_ms)
-    return await call.gateway.backend.call_shard(request.program_id, request, ProgramStatus)
+    return await call.program_backend.call_shard(request.program_id, request, ProgramStatus)
 
 
 async def list_programs(call: Call) -> web.Response:
@@ -96,7 +96,7 @@ async def cancel_program(call: Call) -> web.StreamResponse:
     await call.verify_identity()
     request = CancelProgram(call.get_program_id(), call.owner_filter, call.identity.caller)
     with convert_refusal("the program may be cancelled: "):
-        status = await call.gateway.backend.cancel_program(request)
+        status = await call.program_backend.cancel_program(request)
         return await send_program(call, status)
 
 
@@ -104,7 +104,7 @@ async def delete_program(call: Call) -> web.Response:
     """Delete a finished program and return 204. After an attempt with an unknown outcome, 404 also means success."""
     await call.verify_identity()
     request = DeleteProgram(call.get_program_id(), call.owner_filter, call.identity.caller)
-    await call.gateway.backend.delete_program(request)
+    await call.program_backend.delete_program(request)
     return web.Response(status=204)
 
 

@@ -146,14 +146,14 @@ async def _wait_for_results(call: Call, start: int) -> ResultPage:
 
 async def _fetch_results(call: Call, start: int, wait_ms: int = 0, is_continuation: bool = False) -> ResultPage:
     request = ReadResults(call.get_program_id(), call.owner_filter, start, wait_ms, is_continuation)
-    return await call.gateway.backend.call_shard(request.program_id, request, ResultPage)
+    return await call.program_backend.call_shard(request.program_id, request, ResultPage)
 
 
 async def _read_pairs(call: Call, query: PairsQuery) -> Chunks:
     start = query.start
     while True:
         request = ReadPairs(call.get_program_id(), call.owner_filter, start)
-        page = await call.gateway.backend.call_shard(request.program_id, request, PairPage)
+        page = await call.program_backend.call_shard(request.program_id, request, PairPage)
         if query.format == "ndjson":
             yield _build_chunk(page, format_pairs)
         else:

@@ -15,6 +15,7 @@ from qlease.model.errors import InvalidInputError, UnavailableError
 from qlease.protocol.catalog_api import CreateUser, ListUsers, SetToken, UpdateUser, User
 from qlease.protocol.ledger_api import RevokeCredentials
 from qlease.protocol.tokens import hash_token
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 
 MAX_NAME_LENGTH = 128
 
@@ -79,9 +80,16 @@ async def update_user(call: Call) -> web.Response:
         )
         user = await _change_user(call, request)
     # The gateways enforce the first quota from their copies of the users. The second ends early admissions.
-    is_regional = call.gateway.backend.layout.has_regional_schedulers
-    if "max_stored_mib" in changes or (is_regional and "max_active_programs" in changes):
+    layout = call.gateway.backend.layout
+    if "max_stored_mib" in changes or (layout.has_regional_schedulers and "max_active_programs" in changes):
         await call.gateway.wait_for_cached_copies()
+    has_early_admissions = layout.has_regional_schedulers and layout.protocol_version >= RELEASE_0_8_VERSION
+    if has_early_admissions and changes.get("max_active_programs") is not None:
+        try:
+            await call.gateway.backend.wait_for_records(name)
+        except UnavailableError as error:
+            message = f"the quota of user {name!r} is stored, but may not count all of their programs yet"
+            raise UnavailableError(f"{message}: {error.message}", error.retry_after_s) from None
     return build_json_response(user)
 
 

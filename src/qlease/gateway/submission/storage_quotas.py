@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import secrets
 from collections.abc import AsyncIterator, Sequence
 from functools import partial
@@ -34,7 +33,7 @@ class StorageQuotas:
         self._backend = backend
         self._sample = SharedFetch(self._fetch_sample, SAMPLE_AGE_S)
         # A catalog of protocol version 9 has no reservations, so a gateway knows only its own.
-        self._own_reservations = StorageReservations(-math.inf)
+        self._own_reservations = StorageReservations()
         self._releases: set[asyncio.Task[None]] = set()
 
     @contextlib.asynccontextmanager

@@ -212,8 +212,9 @@ class _Auditor:
             stored = [exports[name] for name in group if name in exports]
             for program_id in sorted({key for export in stored for key in (*export.programs, *export.deleted_ids)}):
                 if (other := self._stored_shards.setdefault(program_id, shard)) != shard:
+                    hint = f"the HTTP header `Qlease-Shard: {shard}` selects the later one"
                     self._report.add_violation(
-                        Violation("P3", f"program {program_id}", f"shards {other} and {shard} both have it")
+                        Violation("P3", f"program {program_id}", f"shards {other} and {shard} both have it; {hint}")
                     )
         self._audited_shards = set(groups)
 
