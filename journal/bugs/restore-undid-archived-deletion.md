@@ -40,3 +40,9 @@ A restored or copied shard writes its lineage even without an archive. Rejected:
 - Cost: after a restore or a forced recovery, earlier programs are unavailable while the store is, until `archive set none`.
 - Open, and not fixable: until `archive set` is repeated, such a backup equals that of a cluster which never had that store, and must serve its programs.
 - Tests: `test_restored_cluster_serves_no_inherited_program_until_the_store_has_answered` and the one before it.
+
+## A program that the restored cluster has archived itself
+
+A tester restored a backup, let it archive the program at its own URL, and only then repeated the later `archive set`. The deletion was applied to programs on the disks alone, so this one stayed for good.
+A store that is new to a restored shard, or that it has just taken over, is now also compared with the bundles that neither the founder nor the deleter created. That reads one manifest for each such bundle with a deleted ID, once.
+The same tester's backup of 0.7.0, which names no instance either, needed only the founder's claim above. The test is `test_deletion_holds_for_a_program_that_the_restored_cluster_has_archived_itself`.

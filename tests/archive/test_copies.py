@@ -452,3 +452,24 @@ def test_restored_cluster_serves_no_inherited_program_until_the_store_has_answer
     store.failure_probability = 1
     harness.restart_shard(cluster)
     assert harness.list_ids(cluster) == [new.id, kept.id]
+
+
+@pytest.mark.parametrize("cause", ["later URL", "take-over"])
+def test_deletion_holds_for_a_program_that_the_restored_cluster_has_archived_itself(cluster, cause):
+    harness.set_archive(cluster, after_s=3600)
+    deleted, kept = close_programs(cluster, ["researcher"] * 2)
+    cluster.simulator.run_for(2 * SECOND)
+    backup, url = harness.back_up_shard(cluster), harness.URL + "2" * (cause == "later URL")
+    harness.set_archive(cluster, url)
+    wait_until(cluster, lambda: harness.get_status(cluster).program_count == 2)
+    original = copy_disks(cluster)
+    harness.set_archive(cluster)
+    run_from_disks(cluster, backup, 0)
+    wait_until(cluster, lambda: harness.get_status(cluster).program_count == 2)
+    restored = copy_disks(cluster)
+    run_from_disks(cluster, original, 0)
+    delete_program(cluster, deleted)
+    run_from_disks(cluster, restored, 2)
+    harness.take_over(cluster) if cause == "take-over" else harness.set_archive(cluster, url)
+    cluster.simulator.run_for(3 * SECOND)
+    assert harness.list_ids(cluster) == [kept.id]

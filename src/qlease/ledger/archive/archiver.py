@@ -78,7 +78,7 @@ class Archiver:
         self._ownership = ownership
         self._writer = ArchiveWriter(access, reader.rows, ownership)
         self._eraser = eraser = Eraser(self._writer, state, deleter)
-        self.deletions = EarlierDeletions(access, state, deleter, ownership)
+        self.deletions = EarlierDeletions(access, state, deleter, ownership, reader, eraser)
         reader.check_program = self.deletions.check_program
         self._scan: TombstoneScan | None = None
         self._moved_ns: int | None = None

@@ -76,7 +76,7 @@ class Eraser:
         if any(0 < bundle.oldest_us < overdue_us for bundle in period.bundles):
             for bundle in (bundle for bundle in period.bundles if bundle.program_count):
                 manifest = await self._access.call_store(bundle.url, partial(bundles.read_manifest, bundle=bundle))
-                await self._delete_entries(period.number, manifest.programs, self._deleter.compute_expiry_us)
+                await self.delete_entries(period.number, manifest.programs, self._deleter.compute_expiry_us)
         return 0
 
     async def follow_owners(self) -> float:
@@ -138,7 +138,7 @@ class Eraser:
             await writer.commit_writes(writes)
         return 0 if len(sweeps) == _SWEEPS_PER_STEP else IDLE_S
 
-    async def _delete_entries(
+    async def delete_entries(
         self, period: int, entries: Mapping[str, ProgramEntry], compute_limit_us: Callable[[], int] | None = None
     ) -> None:
         """Commit an erasure for each of `entries` that lacks one, if it was submitted before `compute_limit_us()`.
@@ -184,7 +184,7 @@ class Eraser:
         manifest, instance_id = survey.manifest, self._ownership.instance.id
         deleter_ids = self._ownership.lineage.list_deleters(registry, get_creator(bundle.prefix), instance_id)
         marked_ids = bundles.list_marked_ids(survey.object_names, deleter_ids)
-        await self._delete_entries(period, {key: item for key, item in manifest.programs.items() if key in marked_ids})
+        await self.delete_entries(period, {key: item for key, item in manifest.programs.items() if key in marked_ids})
         erased_ids = self._rows.list_erased_ids(period).intersection(manifest.programs) if is_owner else set()
         has_leftovers = survey.bundle != bundle and bundles.list_unused_objects(survey.object_names, manifest)
         if erased_ids or has_leftovers:

@@ -49,6 +49,11 @@ class Ownership:
             self._lineage = self._rows.find_lineage() or Lineage(self.instance.cluster_id, founder_id)
         return self._lineage
 
+    @property
+    def is_founder(self) -> bool:
+        """Whether no other instance precedes this one."""
+        return self.lineage.founder_id == self.instance.id and self.lineage.instance_ids in ([], [self.instance.id])
+
     def change_lineage(self, **fields: object) -> UpdateArchive:
         """Return the command that stores `fields`. The caller must propose it in this step."""
         self._lineage = replace(self.lineage, **fields)
@@ -159,7 +164,10 @@ class Ownership:
                 await self._record_origin(origin, found.get_owner(origin.creator) == self.instance.id)
         # The earlier owner's last deletions may not have been followed yet.
         self.take_over_count += 1
-        await self._commit_lineage(recount_groups=self._list_groups())
+        known_url = present_url if present_url in self.lineage.urls else None
+        await self._commit_lineage(
+            recount_groups=self._list_groups(), unchecked_urls=self._list_unchecked_urls(known_url)
+        )
         if errors:
             raise errors[0]
 
@@ -182,7 +190,11 @@ class Ownership:
 
     async def _add_url(self, url: str) -> None:
         if url not in self.lineage.urls:
-            await self._commit_lineage(urls=[*self.lineage.urls, url])
+            await self._commit_lineage(urls=[*self.lineage.urls, url], unchecked_urls=self._list_unchecked_urls(url))
+
+    def _list_unchecked_urls(self, added_url: str | None) -> list[str]:
+        urls = self.lineage.unchecked_urls
+        return urls if added_url is None or added_url in urls or self.is_founder else [*urls, added_url]
 
     async def _commit_lineage(self, **fields: object) -> None:
         await self._access.runner.commit(encode_command(self.change_lineage(**fields)))

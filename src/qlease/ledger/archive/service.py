@@ -165,6 +165,7 @@ class ArchiveLeader:
         if not self._reader.has_programs_since(after_us):
             reply.send(local)
         else:
+            self.archiver.deletions.check_program(after_us)
             fetch = partial(self._fetcher.list_statuses, self.runner, user, after_us, before_us, limit)
             self._start_request(reply, fetch, lambda archived: reply.send(merge_statuses(local, archived, limit)))
 
