@@ -12,25 +12,20 @@ from tests.devices.overload import OverloadedCluster
 from tests.expected_failures import expect_failure
 
 PEAK_CORE_SHARE = 0.8
-LATE_STEP_REASON = "steps of a regional controller whose turns have lengthened are sometimes late"
-MARKS_BY_CASE = {
-    ("controller", "regional", 0.5): expect_failure(LATE_STEP_REASON, "overloaded.measure(0.8).rollback_count"),
-    ("controller", "regional", 4): expect_failure(LATE_STEP_REASON, "sample.rollback_count == 0"),
-}
+ONSET_LOAD_LIMITS = {"executor": 2, "relay": 1, "controller": 4}
 CASES = itertools.product(["executor", "relay", "controller"], ["single", "regional"], [0.5, 2, 4])
 
 
-@pytest.mark.parametrize(
-    ("role", "topology", "load"), [pytest.param(*case, marks=MARKS_BY_CASE.get(case, ())) for case in CASES]
-)
+@pytest.mark.parametrize(("role", "topology", "load"), list(CASES))
 def test_role_keeps_its_goodput_without_rollbacks_and_recovers(monkeypatch, role, topology, load):
     overloaded = OverloadedCluster(monkeypatch, role, topology, attempt_period_us=400, is_clifford=False)
     overloaded.submit_programs()
     overloaded.measure(0.4)
     unloaded = overloaded.measure(0.4)
     overloaded.unit_cost_ns = load * SECOND / unloaded.unit_rate
-    # A host that slows at once has late steps before anything can react.
-    assert overloaded.measure(0.8).rollback_count <= 2 * len(overloaded.cluster.jobs) * (load > 1)
+    # The steps and bits that are under way can outlast the lookahead before anything can react.
+    has_late_onset = load > ONSET_LOAD_LIMITS[role]
+    assert overloaded.measure(0.8).rollback_count <= 2 * len(overloaded.cluster.jobs) * has_late_onset
     sample = overloaded.measure(1.2)
     assert sample.rollback_count == 0
     # One relay serves all programs, in fewer frames per operation under load. Another role serves only some.

@@ -72,9 +72,9 @@ def twirl_between_rounds(monkeypatch):
 def understate_storage(monkeypatch):
     report_heralds = control.Controller._report_heralds
 
-    def report_halved_times(self, records):
+    def report_halved_times(self, records, start_ns):
         records["storage_ns"] //= 2
-        report_heralds(self, records)
+        report_heralds(self, records, start_ns)
 
     monkeypatch.setattr(control.Controller, "_report_heralds", report_halved_times)
 

@@ -7,6 +7,7 @@ from statistics import median
 import msgspec
 import pytest
 
+from qlease.devices.kernel.scheduler import Scheduler
 from qlease.devices.region.control import Controller
 from qlease.ledger.leader.herald_recovery import HeraldRecovery
 from qlease.ledger.service import LedgerService
@@ -413,3 +414,18 @@ def test_leader_lists_the_heralds_of_reports_that_follow_a_lost_one():
     expected_ids = set(delivered_ids)
     cluster.simulator.run_for(800 * MILLISECOND)
     assert expected_ids and expected_ids <= {pair.id for pair in cluster.read_pairs(job) if pair.state != "live"}
+
+
+def test_pause_of_a_controller_within_its_kernel_makes_no_pair_late(monkeypatch):
+    cluster, auditor, _ = start_program()
+    take_schedule = Scheduler.take_schedule
+
+    def take_schedule_and_pause(scheduler):
+        if len((schedule := take_schedule(scheduler)).heralds):
+            monkeypatch.undo()
+            cluster.simulator.hosts[WORKER].process.local_time_ns += 1800 * MILLISECOND
+        return schedule
+
+    monkeypatch.setattr(Scheduler, "take_schedule", take_schedule_and_pause)
+    cluster.simulator.run_for(3 * SECOND)
+    assert auditor.audit_after_recovery().violations == []

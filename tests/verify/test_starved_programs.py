@@ -76,7 +76,6 @@ def test_backbone_with_long_turns_only_slows_its_programs(monkeypatch):
     assert rollback_count == 0 and result_count > 0
 
 
-@expect_failure("a region takes a backbone that is 200 ms late for lost", "rollback_count == 0")
 def test_backbone_with_turns_beyond_the_timeout_only_slows_its_programs(monkeypatch):
     rollback_count, result_count = count_rollbacks_after_backbone_slows_down(monkeypatch, 250 * MILLISECOND)
     assert rollback_count == 0 and result_count > 0

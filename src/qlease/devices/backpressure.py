@@ -22,11 +22,14 @@ KERNEL_BUDGET_NS: Final = 30 * MILLISECOND
 # A window covers at most this many turns. The unused window of a fast host would take long to follow a slowdown.
 MAX_WINDOW_TURN_COUNT: Final = 32
 MIN_WINDOW_ROW_COUNT: Final = 32
+# An executor's turn takes at most this much of a window, so that bits and credits do not wait for a whole backlog.
+# A turn that takes longer than planned shows a slowdown, which the window follows at once.
+TURN_WINDOW_SHARE: Final = 1 / 4
 # The region's own runs and those of the backbone share each window, and each kind keeps this much of it.
 MIN_WINDOW_SHARE: Final = 1 / 4
 # About 10 ms of work on a fast host, after which a turn's messages leave.
 MAX_EVENTS_PER_TURN: Final = 32_768
-MIN_EVENTS_PER_TURN: Final = 128
+MIN_EVENTS_PER_TURN: Final = 32
 # A local operation sends no message, so it counts as this share of a row.
 LOCAL_ROW_WEIGHT: Final = 0.2
 
@@ -54,32 +57,45 @@ class RowWindow:
         self._kernel_ns += kernel_ns
         self._new_row_count += count_rows(step_count, local_count)
 
+    def compute_turn_share(self, queued_count: float) -> float:
+        """Return the share of the queued rows that a turn takes. After a stall, they can be many windows."""
+        row_count = max(TURN_WINDOW_SHARE * self.row_count, (queued_count - self.row_count) / 2)
+        return row_count / max(queued_count, row_count)
+
     def record_turn(self, busy_ns: int) -> None:
         kernel_ns, self._kernel_ns = self._kernel_ns, 0
         if not self._new_row_count:
             return
         self.turn_ns, self._last_turn_ns = min(busy_ns, self._last_turn_ns), busy_ns
         share = max(kernel_ns / KERNEL_BUDGET_NS, 1 / MAX_WINDOW_TURN_COUNT)
-        row_count = self._new_row_count / share if share > 1 else self._new_row_count + (1 - share) * self.row_count
+        row_count = self._new_row_count + max(1 - share, 0) * self.row_count
+        if share > TURN_WINDOW_SHARE:
+            row_count = min(row_count, self._new_row_count / share)
         self.row_count = max(row_count, MIN_WINDOW_ROW_COUNT)
         self._new_row_count = 0
 
 
 class TurnLimit:
-    """On a controller: the number of events that it computes in `KERNEL_BUDGET_NS`.
+    """On a controller: how many events a turn may compute, at the speed of the last one.
 
     `turn_ns` is the duration of the shorter of its last two turns, which omits a stall.
     """
 
     def __init__(self) -> None:
-        self.event_count = MAX_EVENTS_PER_TURN
-        self.turn_ns = self._last_turn_ns = 0
+        self.turn_ns = self.last_turn_ns = self._kernel_ns = 0
+        self._event_count = MAX_EVENTS_PER_TURN
 
     def record_turn(self, event_count: int, kernel_ns: int, duration_ns: int) -> None:
-        self.turn_ns, self._last_turn_ns = min(duration_ns, self._last_turn_ns), duration_ns
-        if kernel_ns > KERNEL_BUDGET_NS or event_count >= self.event_count:
-            fitting_count = event_count * KERNEL_BUDGET_NS // max(kernel_ns, 1)
-            self.event_count = min(max(fitting_count, MIN_EVENTS_PER_TURN), MAX_EVENTS_PER_TURN)
+        self.turn_ns, self.last_turn_ns = min(duration_ns, self.last_turn_ns), duration_ns
+        if event_count:
+            self._event_count, self._kernel_ns = event_count, kernel_ns
+
+    def compute_event_count(self, slack_ns: int) -> int:
+        """The steps of the turn are late if it takes longer than `slack_ns`."""
+        if not self._kernel_ns:
+            return MAX_EVENTS_PER_TURN
+        budget_ns = min(slack_ns * self._kernel_ns // max(self.last_turn_ns, 1), KERNEL_BUDGET_NS)
+        return min(max(self._event_count * budget_ns // self._kernel_ns, MIN_EVENTS_PER_TURN), MAX_EVENTS_PER_TURN)
 
 
 class RelayQueue:
@@ -185,14 +201,14 @@ class CreditAccounts:
         self._accounts.pop(worker, None)
 
     def compute_credit(self, tick_ns: int) -> Credit:
-        """A part takes at most half of a window, so that the next is on its way meanwhile."""
+        """A part takes at most one turn of the child, so that the next ones are on their way meanwhile."""
         credit = Credit()
         for account, expires_ns in self._list_live_accounts():
-            free_count, half_count = account.window - account.row_count, account.window / 2
-            if free_count <= 0 or free_count < min(half_count, account.rows_per_ns * tick_ns):
+            free_count, part_count = account.window - account.row_count, TURN_WINDOW_SHARE * account.window
+            if free_count <= 0 or free_count < min(part_count, account.rows_per_ns * tick_ns):
                 if credit.span_ns or expires_ns > credit.expires_ns:
                     credit = Credit(0, expires_ns)
-            elif (row_count := min(free_count, half_count)) < account.rows_per_ns * credit.span_ns:
+            elif (row_count := min(free_count, part_count)) < account.rows_per_ns * credit.span_ns:
                 credit = Credit(math.ceil(row_count / account.rows_per_ns))
         return credit
 

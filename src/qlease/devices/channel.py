@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Callable
 from itertools import islice
 
-from qlease.devices.backpressure import count_part_rows
+from qlease.devices.backpressure import TURN_WINDOW_SHARE, count_part_rows
 from qlease.devices.host import DeviceHost
 from qlease.devices.latency import RoundTripEstimator
 from qlease.devices.messages import ChannelMessage, Frame, SchedulePart, Window
@@ -94,9 +94,9 @@ class Channel:
         processed_count = (
             self._sent_window.queued_row_count + self._unacknowledged_row_count - self.window.queued_row_count
         )
-        is_awaited = (
-            processed_count > self.window.row_count / 4 or self.window.row_count < self._sent_window.row_count / 2
-        )
+        # A backlog is processed in slices, each of which may complete a part.
+        min_count = 0 if self._sent_window.queued_row_count else TURN_WINDOW_SHARE * self.window.row_count
+        is_awaited = processed_count > min_count or self.window.row_count < self._sent_window.row_count / 2
         if is_awaited or self._timeline.now_ns - self._sent_ns >= interval_ns:
             self._send_frame(0, [])
 

@@ -41,13 +41,17 @@ Continuation = Callable[[bool], None]
 
 @dataclass(slots=True)
 class _Batch:
-    """The heralds of the turn at `computed_ns`, of which the last is born at `last_birth_ns`."""
+    """The heralds of the turn at `computed_ns`, of which the last is born at `last_birth_ns`.
+
+    They are cancelled unless they are stored by `deadline_ns`.
+    """
 
     sequence: int
     computed_ns: int
     last_birth_ns: int
     copies: list[HeraldCopy]
     resend_ns: int = 0
+    deadline_ns: int = 0
     holders: set[str] = field(default_factory=set)
     continuations: list[Continuation] = field(default_factory=list)
 
@@ -77,11 +81,15 @@ class HeraldCopier:
         self._probe_times_ns: list[int] = []
         self.store = HeraldStore(host.environment, self._list_receivers, lambda: host.events.real_ns)
 
-    def add_batch(self, copies: list[HeraldCopy]) -> None:
-        """Send the heralds of the present turn, whose reports the sessions hold back meanwhile."""
+    def add_batch(self, copies: list[HeraldCopy], start_ns: int) -> None:
+        """Send the heralds of the present turn, whose reports the sessions hold back meanwhile.
+
+        The timeout counts from the turn's `start_ns`, which precedes every birth even if the turn has stalled.
+        """
         self._sequence, self._incarnation = self._sequence + 1, copies[0].incarnation
         last_birth_ns = 1000 * max(copy.last_birth_us for copy in copies)
         self._batches.append(batch := _Batch(self._sequence, self._timeline.now_ns, last_birth_ns, copies))
+        batch.deadline_ns = start_ns + self._timeout_ns
         self._send_batch(batch)
 
     def call_when_stored(self, continuation: Continuation) -> None:
@@ -115,7 +123,7 @@ class HeraldCopier:
         while batches and len(batches[0].holders) >= count_majority(len(self._relays)):
             self._release_batch(batches.popleft())
             has_released = True
-        if batches and now_ns - batches[0].computed_ns > self._timeout_ns:
+        if batches and now_ns > batches[0].deadline_ns:
             self._cancel_batches()
         for batch in batches:
             if now_ns >= batch.resend_ns:
@@ -125,12 +133,12 @@ class HeraldCopier:
     def get_next_due_ns(self) -> int:
         return min((batch.resend_ns for batch in self._batches), default=NEVER_NS)
 
-    def is_behind(self) -> bool:
-        """Return whether the relays are late. Further turns would then add to their load, and to the late steps.
+    def is_receipt_due(self, duration_ns: int) -> bool:
+        """Return whether a batch's receipts are late, or will be after `duration_ns`.
 
-        A limit that followed the median round trip would grow with the queue that those turns cause.
+        A limit that followed the median round trip would grow with the queue that further turns cause.
         """
-        limit_ns = self._compute_receipt_timeout_ns(self._min_latency.round_trip_ns or self._probe_ns)
+        limit_ns = 2 * (self._min_latency.round_trip_ns or self._probe_ns) + _RECEIPT_MARGIN_NS - duration_ns
         return bool(self._batches) and self._timeline.now_ns - self._batches[0].computed_ns > limit_ns
 
     def run_timers(self) -> None:
@@ -153,16 +161,13 @@ class HeraldCopier:
             self._probe = _Batch((last.sequence if last else 0) - 1, now_ns, 0, [], now_ns + self._timeout_ns)
             self._send_to_relays(HeraldBatch(self._incarnation, {}, self._probe.sequence), self._relays)
 
-    def _compute_receipt_timeout_ns(self, round_trip_ns: int) -> int:
-        return 2 * round_trip_ns + self._host.pacing.tick_ns + _RECEIPT_MARGIN_NS
-
     def _list_receivers(self, shard: int) -> list[str]:
         return list(dict.fromkeys([*self._host.layout.list_ledger_replicas(shard), *self._relays]))
 
     def _send_batch(self, batch: _Batch) -> None:
-        now_ns, deadline_ns = self._timeline.now_ns, batch.computed_ns + self._timeout_ns
+        now_ns, deadline_ns = self._timeline.now_ns, batch.deadline_ns
         usual_ns = self.latency.round_trip_ns or self._probe_ns
-        delay_ns = max(self._compute_receipt_timeout_ns(usual_ns), now_ns - batch.computed_ns)
+        delay_ns = max(2 * usual_ns + self._host.pacing.tick_ns + _RECEIPT_MARGIN_NS, now_ns - batch.computed_ns)
         batch.resend_ns = min(now_ns + delay_ns, deadline_ns + 1)
         times_ns = deadline_ns + self._host.events.offset_ns, batch.last_birth_ns + self._timeout_ns - now_ns
         message = HeraldBatch(self._incarnation, self._take_settled_numbers(), batch.sequence, *times_ns, batch.copies)

@@ -76,6 +76,12 @@ class Pacing:
         self.backlog_ns = max(self.backlog_ns, BACKLOG_TURN_COUNT * duration_ns)
         self.lookahead_ns = max(self.lookahead_ns, min(self.backlog_ns + self.stall_ns, self.max_wait_ns))
 
+    def allow_lead(self, lead_ns: int) -> int:
+        """Return `lead_ns`, up to the limit that a lease sets, and leave a tick of the lookahead beyond it."""
+        lead_ns = min(lead_ns, self.max_lead_ns)
+        self.lookahead_ns = max(self.lookahead_ns, lead_ns + min(self.tick_ns, MIN_BUFFER_NS))
+        return lead_ns
+
     def update_durations(self, path_ns: int, herald_count: int, elapsed_ns: int) -> None:
         """Follow the slowest `compute_path_ns` of an executor, and the heralds of the last `elapsed_ns`."""
         kept_share = 0.5 ** (elapsed_ns / HALF_LIFE_NS)

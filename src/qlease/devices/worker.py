@@ -107,6 +107,8 @@ class Worker:
         self._lag_ns = self._window_busy_ns = 0
         self._busy_fraction = 0.0
         self._heartbeat_status: tuple[int, WorkerStatus] | None = None
+        # Every replica probes a worker that is late, so the requests of one turn share a response.
+        self._encoded_status: msgspec.Raw | None = None
         timeline.schedule(timeline.now_ns, self._run_timers, timeline.now_ns)
 
     def handle_message(self, sender: str, payload: bytes) -> None:
@@ -126,12 +128,13 @@ class Worker:
         elif kind == Kind.HERALD_QUERY and self._controller:
             self._controller.copier.store.handle_message(sender, payload)
         elif kind == Kind.REQUEST:
-            decode_request(self._environment, sender, payload, _request_decoder)[1].send(self.get_status())
+            self._encoded_status = self._encoded_status or msgspec.Raw(msgspec.msgpack.encode(self.get_status()))
+            decode_request(self._environment, sender, payload, _request_decoder)[1].send(self._encoded_status)
 
     def advance(self) -> int:
         timeline = self._timeline
         self._clock.read_clock()
-        has_input = self._turn_start_ns is not None
+        has_input, self._encoded_status = self._turn_start_ns is not None, None
         start_ns = timeline.now_ns if self._turn_start_ns is None else self._turn_start_ns
         timeline.run_due_timers(MAX_TURN_NS)
         self._clock.read_clock()
@@ -139,7 +142,8 @@ class Worker:
         has_released = self._controller is not None and self._controller.copier.advance()
         # Reports and heartbeats are timers. Those that fell due during the last computation precede the next one.
         if timeline.get_next_due_ns() > self._computed_ns:
-            self._start_queued_runs()
+            if not self._is_awaiting_receipts():
+                self._start_queued_runs()
             if self._processor and self._processor.loads:
                 self._processor.advance()
                 self._processor.loads.run_steps()
@@ -156,7 +160,8 @@ class Worker:
         self._window_busy_ns, self._turn_start_ns = self._window_busy_ns + timeline.now_ns - start_ns, None
         self._finish_turn(timeline.now_ns - start_ns)
         devices_ns = [part.get_next_due_ns() for part in (self._controller, self._processor) if part]
-        due_ns = timeline.now_ns if self._starting_sessions else min([NEVER_NS, *devices_ns]) - self._clock.offset_ns
+        is_starting = self._starting_sessions and not self._is_awaiting_receipts()
+        due_ns = timeline.now_ns if is_starting else min([NEVER_NS, *devices_ns]) - self._clock.offset_ns
         if due_ns > timeline.now_ns:
             due_ns = max(due_ns, start_ns + self._host.pacing.min_tick_ns)
         resend_ns = self._controller.copier.get_next_due_ns() if self._controller else NEVER_NS
@@ -219,6 +224,9 @@ class Worker:
         return all(run.number not in run.session.leases for run in self._shutdown_runs or ()) and all(
             session.are_heralds_listed for session in self._host.sessions.values()
         )
+
+    def _is_awaiting_receipts(self) -> bool:
+        return self._controller is not None and self._controller.is_awaiting_receipts()
 
     def _finish_turn(self, busy_ns: int) -> None:
         """Return the credits for the rows that this turn has processed."""

@@ -16,6 +16,7 @@ from qlease.devices.kernel.scheduler import Schedule, Scheduler
 from qlease.devices.kernel.tables import NEVER_NS, RESERVATION_ROW, Records
 from qlease.devices.load_queue import LoadQueue
 from qlease.devices.messages import BackbonePart, ChannelMessage, RunReady, SchedulePart, Window
+from qlease.devices.pacing import MAX_LEAD_STALL_NS
 from qlease.devices.region import tracing
 from qlease.devices.region.grouping import NO_ROWS, pack_groups, select_rows
 from qlease.devices.region.interrupted_waits import InterruptedWaits
@@ -155,13 +156,17 @@ class Controller(Generic[SchedulerT]):
 
     def get_next_due_ns(self) -> int:
         """Return the network time of the next turn."""
-        if self.copier.is_behind():
+        if self.is_awaiting_receipts():
             return NEVER_NS
         return max(self._events.real_ns if self._loads else self._get_turn_due_ns(), self._idle_until_ns)
 
     def advance(self) -> None:
-        if self._events.real_ns >= self._idle_until_ns and not self.copier.is_behind():
+        if self._events.real_ns >= self._idle_until_ns and not self.is_awaiting_receipts():
             self._run_turn()
+
+    def is_awaiting_receipts(self) -> bool:
+        """Return whether another turn would delay the steps of an earlier one, or add to the load of late relays."""
+        return self.copier.is_receipt_due(self._turn_limit.last_turn_ns)
 
     def record_turn(self, busy_ns: int) -> None:
         """Take the duration of a turn of the worker that has just ended."""
@@ -180,7 +185,8 @@ class Controller(Generic[SchedulerT]):
                 for number in sorted(self._started.intersection(session.leases)):
                     host.fault_run(host.runs[number], "lease_expired")
         start_ns, (earliest_ns, horizon_ns) = events.real_ns, self._choose_interval()
-        pause_ns = self.scheduler.advance(earliest_ns, horizon_ns, self._turn_limit.event_count)
+        slack_ns = max(earliest_ns, self.scheduler.next_event_ns) - start_ns - self._pacing.lead_ns
+        pause_ns = self.scheduler.advance(earliest_ns, horizon_ns, self._turn_limit.compute_event_count(slack_ns))
         # A wait for credits that ends by its timeout shows a stalled child, which fewer programs would not help.
         self._pause_ns += pause_ns if start_ns < self._credit_timeout_ns else 0
         self._credit_timeout_ns = NEVER_NS
@@ -189,7 +195,7 @@ class Controller(Generic[SchedulerT]):
         kernel_ns = events.real_ns - start_ns
         self._herald_count += len(schedule.heralds)
         self._interrupted_waits.record_steps(schedule.steps)
-        self._report_heralds(schedule.heralds)
+        self._report_heralds(schedule.heralds, start_ns - events.offset_ns)
         if host.is_tracing:
             traces = tracing.predict_heralds(host, schedule.heralds, self.scheduler.pause_ns)
             self.copier.call_when_stored(partial(tracing.trace_heralds, host, traces))
@@ -209,9 +215,10 @@ class Controller(Generic[SchedulerT]):
         """
         pacing, credit = self._pacing, self._credits.compute_credit(self._pacing.tick_ns)
         pacing.record_turn(max(self._turn_limit.turn_ns, self._relay_queue.queue_ns))
-        self._is_child_behind |= self._relay_queue.queue_ns > pacing.tick_ns
+        self._is_child_behind |= max(self._turn_limit.turn_ns, self._relay_queue.queue_ns) > pacing.tick_ns
         # The steps leave after this turn, and their heralds' receipts can wait for the next.
-        lead_ns = pacing.lead_ns + 2 * self._turn_limit.turn_ns
+        turn_ns = max(self._turn_limit.turn_ns, min(self._turn_limit.last_turn_ns, MAX_LEAD_STALL_NS))
+        lead_ns = pacing.allow_lead(pacing.lead_ns + 2 * turn_ns)
         if self._is_child_behind or credit.span_ns < pacing.tick_ns:
             lead_ns = max(lead_ns, pacing.pause_lead_ns + pacing.backlog_ns) if credit.span_ns else NEVER_NS
         lead_ns = max(min(lead_ns, pacing.lookahead_ns - pacing.tick_ns), pacing.pause_lead_ns)
@@ -276,7 +283,7 @@ class Controller(Generic[SchedulerT]):
         self._interrupted_waits.start_run(waiting.plan)
         self.scheduler.set_lease(run.lease, get_start_ns())
 
-    def _report_heralds(self, records: Records) -> None:
+    def _report_heralds(self, records: Records, start_ns: int) -> None:
         reservations = []
         if self._host.layout.settings.is_pooling:
             is_reservation = records["kind"] == RESERVATION_ROW
@@ -286,7 +293,7 @@ class Controller(Generic[SchedulerT]):
         for run, key, position, sequence in reservations:
             self._host.runs[run].session.add_reservation(ReadyReport(run, key, pair=(position // 2, sequence)))
         if copies:
-            self.copier.add_batch(copies)
+            self.copier.add_batch(copies, start_ns)
 
     def _send_schedule(self, schedule: Schedule) -> None:
         real_ns = self._events.real_ns

@@ -24,7 +24,7 @@ from qlease.protocol.compression import decompress_frame
 from qlease.protocol.reports import RunPlan
 from qlease.protocol.row_blocks import unpack_row_block
 
-# The region pauses for a late backbone for this long. Then it has the backbone's runs rolled back, and continues.
+# The region's own runs wait for a late backbone for this long. Then it has the backbone's runs rolled back.
 BACKBONE_TIMEOUT_NS: Final = 200 * MILLISECOND
 SHARE_INTERVAL_NS: Final = 100 * MILLISECOND
 # A run's weight on a shared link falls by a factor of e with this much delay allowance.
@@ -138,7 +138,8 @@ class RegionalController(Controller[RegionScheduler]):
 
     def run_timers(self) -> None:
         real_ns, testbed = self._events.real_ns, self._host.testbed
-        if not self._is_waiting_for_backbone() or self._announced_ns >= real_ns + self._pacing.pause_lead_ns:
+        has_own_runs = len(self._links) > len(self._crossing)
+        if not has_own_runs or self._get_limit_ns() >= real_ns + self._pacing.pause_lead_ns:
             self._unblocked_ns = real_ns
         elif real_ns - self._unblocked_ns > testbed.scale_host_duration(BACKBONE_TIMEOUT_NS):
             self._fault_lent_runs("backbone_silent")

@@ -89,9 +89,8 @@ class StepProcessor:
         if self._due_ns > self._events.real_ns:
             return
         self._due_ns = tables.NEVER_NS
-        # A turn takes half of a backlog, so that bits and credits do not wait for all of it.
-        is_backlog = self._count_queued_rows() > 0.75 * self._window.row_count
-        share = 0.5 if is_backlog and self._worker != self._host.layout.controller else 1
+        is_remote = self._worker != self._host.layout.controller
+        share = self._window.compute_turn_share(self._count_queued_rows()) if is_remote else 1
         if self._locals:
             local_rows = _take_rows(self._locals, tables.LOCAL_ROW, share)
             local_rows = select_rows(local_rows, self._executor.mark_started(local_rows))
