@@ -25,7 +25,9 @@ of the history that the catalog's leader is in. In a deployment of seven, the fo
 If the later members have kept a leader, it sends appends and no vote requests, and a founder followed it where their terms agreed. An append now carries that time too. The leader's last commit would not do, because it is always
 recent. So a member sends the earliest time that it knows since it joined: that of the configuration entry, or of its log's base at its start.
 
-**Still open.** What the founders accept before the first contact is lost. A later leader that has restarted from a snapshot which is newer than the founders' last commit, and has more entries, does not stop them.
+A leader that had restarted from a newer snapshot knew only that snapshot's time, and missed the fork. A configuration now carries the time of the entry before it, so every snapshot has the bound. One that release 0.7.0 has written lacks it.
+
+**Still open.** What the founders accept before the first contact is lost.
 
 **Cost.** Up to 9 bytes in a vote request and in an append, behind the fields that release 0.7.0 reads.
 

@@ -208,7 +208,8 @@ def test_founders_that_are_rolled_back_with_their_maps_stop_when_a_later_member_
     group.check_final_state()
 
 
-def test_founders_that_are_rolled_back_with_their_maps_stop_when_a_later_member_leads():
+@pytest.mark.parametrize("has_later_snapshots", [False, True])
+def test_founders_that_are_rolled_back_with_their_maps_stop_when_a_later_member_leads(has_later_snapshots):
     group = start_group()
     old_disks = {name: group.disks[name].clone() for name in "abc"}
     group.change_members(7)
@@ -220,9 +221,20 @@ def test_founders_that_are_rolled_back_with_their_maps_stop_when_a_later_member_
     group.versions |= dict.fromkeys("abc", 0)
     # The founders reuse terms and indices.
     group.unchecked_disks, group.check_leader = list(old_disks.values()), lambda _: None
-    group.keep_voter_records().start(*"abc")
+    later_records = {name: group.voter_records[name] for name in "defg"}
+    group.keep_voter_records().voter_records |= later_records
+    group.start(*"abc")
     group.wait_until(lambda: any(group[name].replica.is_leader for name in "abc"))
     group.run_for(100)
+    if has_later_snapshots:
+        group.crash(*"abc")
+        group.run_for(10_000)
+        group.commit(60, size=300)
+        for name in "defg":
+            group.crash(name)
+            group.start(name).run_for(1000)
+        group.commit()
+        group.start(*"abc")
     group.cut_links.clear()
     group.run_for(1000)
     for name in "abc":

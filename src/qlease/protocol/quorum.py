@@ -20,6 +20,7 @@ class Configuration(msgspec.Struct, frozen=True, omit_defaults=True):
 
     `learners` receive the log and count toward no majority. A name is a member ID, so none in `removed` is used again.
     `target` has the voters that the group is changing to, from version `target_version` of the cluster map.
+    `previous_time_ns` is the log time of the entry before `index`. Release 0.7.0 ignores it, and stores 0.
     """
 
     voters: tuple[str, ...]
@@ -29,6 +30,7 @@ class Configuration(msgspec.Struct, frozen=True, omit_defaults=True):
     target_version: int = 0
     history_id: int = 0
     index: int = 0
+    previous_time_ns: int = 0
 
     @property
     def members(self) -> tuple[str, ...]:

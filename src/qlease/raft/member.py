@@ -151,13 +151,14 @@ class Member:
         return None if self._has_data() else NO_ENTRY
 
     def get_member_commit_time(self) -> int | None:
-        """Return the earliest known log time of a committed configuration entry with this member, or of a later one."""
+        """Return the earliest known log time that no entry exceeds which precedes the one that added this member."""
         history_id = self.storage.superblock.history_id
         if self._member_commit is None or self._member_commit[0] != history_id:
             configuration, log = self.membership.committed_configuration, self.log
             if not configuration.index or self.name not in configuration.members:
                 return None
-            self._member_commit = history_id, log.get_position(max(configuration.index, log.base.index)).time_ns
+            known_time_ns = log.get_position(max(configuration.index, log.base.index)).time_ns
+            self._member_commit = history_id, configuration.previous_time_ns or known_time_ns
         return self._member_commit[1]
 
     def has_diverged_from(self, candidate: str, request: VoteRequest | Append) -> bool:

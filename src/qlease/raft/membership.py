@@ -103,6 +103,7 @@ class Membership:
                     target_version=max(planned.target_version, self._target_version * self.is_target_confirmed),
                     history_id=self._storage.superblock.history_id,
                     index=self._storage.log.last_index + 1,
+                    previous_time_ns=self._storage.log.get_position(self._storage.log.last_index).time_ns,
                 )
         return None
 
