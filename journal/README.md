@@ -22,6 +22,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 | [Where does a program run?](placement.md) | Where it adds the least to all programs' durations. |
 | [Why is a circuit rewritten?](circuit-rewriting.md) | One pair can serve many gates. |
 | [Why does a program run many times?](default-executions.md) | Shots of one execution share its waits, which made error bars wrong. |
+| [Why does an execution run again after a rollback?](repeated-executions.md) | The waits and queues that it lost cannot be rebuilt. |
 | [Why are counts refused instead of approximated?](exact-relaxation-by-default.md) | A script never reads the note that says so. |
 | [Why does large data move in pieces?](bulk-data.md) | One large message stalled every leader in turn. |
 | [Where do old results go?](archive.md) | To an object store, because no disk holds a year of them. |

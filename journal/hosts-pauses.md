@@ -49,7 +49,7 @@ On real processes, with a paused worker, a paused shard and a killed worker in o
 A rollback drops the wait that an unfinished remote operation had accumulated. That shows on saturated, crossing routes: a one-hop chain that bookings had starved ended at 754 to 864 ms
 instead of 857, and with `wound-wait` at 616 to 866 instead of 868, while the other three chains ended up to 23% and 41% later. A first guess blamed the lease window; a window of 4,096 changed nothing.
 Crediting the time until the revocation would count a dead worker's silence again. The exact remedy is a schedule that is a function of seeds, so that a repeated wait has the same length.
-[A credit from the committed results](bugs/rollback-drops-waits.md) was tried later, and added larger errors than it removed. The controller now carries the waits itself, as that entry describes.
+[A credit from the committed results](bugs/rollback-drops-waits.md) was tried later, and added larger errors than it removed. The interrupted execution is now [repeated with its seeds](repeated-executions.md).
 
 Under `reserve-after-herald` the commit is part of the protocol, and a worker sees a stalled shard only by its missing renewals, which come every 100 ms.
 

@@ -1,6 +1,9 @@
-# A rollback drops the accumulated wait of a remote operation (open if the controller fails, and in part on shared links)
+# A rollback drops the accumulated wait of a remote operation
 
 Found by a model that measured [the schedule](../hosts-pauses.md) under faults. An unfinished remote operation starts its wait again in the next epoch, so its qubits relax for too short a time.
+
+The fix is to [repeat the interrupted execution](../repeated-executions.md). The sections up to the last describe the corrections that it replaced.
+The tests that they name remain, and all pass. `tests/sampler/test_repeated_executions.py` has the new ones.
 
 ## Size
 
@@ -30,7 +33,7 @@ The variant "alive" takes only operations whose routes include all of its proces
 The credit repairs the first case, and misses the last, where nothing commits meanwhile. It also turns a late lease into 256 ms of noise, which is the defect that the schedule was built to remove.
 The results do not say when an uncommitted operation began to wait, so no rule on them can tell these apart. I did not keep it.
 
-## The fix
+## Carried waits
 
 The controller knows when each wait began, so it keeps the waits of a relaxing run until they must have committed (`devices/region/interrupted_waits.py`). The next epoch's plan shows which operations were lost.
 A processor's *cut* is the first lost step on it. The operation that ended there keeps its whole wait, in place of the repeated one. One that was waiting at the cut adds its failed attempts to its next wait, which is exact because
@@ -75,7 +78,7 @@ The end of the last chain in ms, in the simulator, with links that always succee
 
 Tests: `test_rollback_neither_adds_nor_removes_a_period_of_a_shared_link` and `test_lost_gates_on_the_middle_link_of_a_route_are_counted_once`.
 
-### Still open
+### What they left
 
 **Routes with different ends on one link** are different queues, so the last row keeps an error of up to two periods, and its lowest value got worse. I tried one queue for all operations at the processors of the one that ended at the cut.
 That gave 1,126 to 1,146 there. But a shared processor is not a shared link. With the queue taken from the processor of the earlier cut, the error of 1,056 returned, and in the third row a link finished its 16 pairs in 15 periods. I kept neither.

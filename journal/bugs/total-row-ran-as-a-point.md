@@ -21,6 +21,8 @@ and two ways to say that they are points. `Min`, `Max` and `Count` in a label co
 
 A tester found that one unknown statistic, such as a count after the sums, admitted the whole block. Half of its rows may now be unknown. A doubling scan of rounded values, such as 0.01 to 1.28, is also refused, because it ends within 1% of the sum.
 
-**Remaining.** A row without a label that only repeats values, such as the maxima, runs. That file equals a grid byte for byte, so refusing it would refuse every grid. So does a single row with another statistic, and a summary with an unknown word among other words.
+A last row whose label is the only empty one is refused with any statistic, also the maxima. A single count or variance is refused unless it continues the steps of the scan, as the 2 of 0, 1, 2 does.
+
+**Remaining.** In a file without labels, a row that only repeats values, such as the maxima, runs. That file equals a grid byte for byte, so refusing it would refuse every grid. So does a single row with a rarer statistic, and a summary with an unknown word among other words.
 
 **Tests.** `test_summary_row_is_refused_with_its_label` and `test_row_with_the_statistics_of_the_others_is_refused` in `tests/client/test_bindings_files.py`.

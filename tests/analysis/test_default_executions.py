@@ -17,14 +17,14 @@ from qlease.analysis.virtual import VirtualCluster, start_simulation
 from qlease.client.records.record import load_record
 from qlease.compiler import limits
 from qlease.compiler.context import CompileContext
-from qlease.compiler.executions import count_executions
 from qlease.compiler.pipeline import compile_batch, compile_submission
+from qlease.model.default_executions import count_executions
 from qlease.model.errors import ProgramRefusedError
 from qlease.model.program import Submission
 from qlease.model.repetition import extract_repetition
 from qlease.model.settings import Settings
-from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride, ProcessorOverride, Testbed, TestbedSpec
-from qlease.model.time_units import SECOND
+from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride, ProcessorOverride, ProgramNoise, Testbed, TestbedSpec
+from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.catalog_api import EstimateProgram, ExcludedDevices, SetDrained
 from qlease.protocol.estimates import AdmissionEstimate
 from qlease.protocol.versions import RELEASE_0_8_VERSION
@@ -39,6 +39,7 @@ ION = BUILT_IN_TESTBEDS["trapped-ion"]
 PAIR = TestbedSpec(processor_count=2, links=((0, 1),), initial_fidelity=1, t1_ms=50, t2_ms=50)
 LINE = TestbedSpec(4, ((0, 1), (1, 2), (2, 3)), memory_coherence_ms=100)
 RING = replace(LINE, links=(*LINE.links, (0, 3)))
+WEAK_LINK = replace(BUILT_IN_TESTBEDS["small"], link_overrides=(LinkOverride((0, 1), success_probability=0.005),))
 REPEATER_CHAIN = replace(LINE, processor_overrides=tuple(ProcessorOverride(index, data_qubits=0) for index in (1, 2)))
 GHZ = (
     'OPENQASM 3; include "stdgates.inc"; qubit[8] q; bit[8] c; h q[0];'
@@ -262,21 +263,87 @@ def test_executions_follow_a_placement_policy_with_state():
     assert compile_with_alternating_policy(5).executions > 20
 
 
-@expect_failure("the compiler samples a custom policy's placements, and misses a rare one", "assert program.executions")
 def test_executions_follow_a_rare_placement_of_a_policy():
-    program = compile_with_alternating_policy(100)
-    assert program.executions > 20
+    class AlternatingPolicy(PlacementPolicy):
+        distance = 1
+
+        def choose_processors(self, request):
+            return [0, self.distance]
+
+    with mock.patch(f"{__name__}.AlternatingPolicy", AlternatingPolicy, create=True):
+        settings = Settings(placement=f"{__name__}:AlternatingPolicy")
+        cluster = start_simulation(RING, settings, 1)
+        program = compile_submission(Submission(BELL), cluster.testbed, CompileContext(settings))
+        AlternatingPolicy.distance = 2
+        job = cluster.submit(program)
+        assert cluster.run_until_done()
+    assert program.executions == 1
+    assert job.status.executions == compile_source(BELL, RING, partition=(0, 2), pinned=True).executions > 20
 
 
-@expect_failure("the default executions are chosen at submission", "assert job.status.executions")
-def test_executions_follow_a_link_that_is_drained_after_the_compilation():
-    cluster, submission = start_simulation(RING, None, 1), Submission(BELL, partition=(0, 1), pinned=True)
-    program = compile_submission(submission, cluster.testbed)
+def run_on_detour(submission, drain_delay_ms=0, spec=RING):
+    """Compile `submission` for the link from 0 to 1, and drain that before its start or after `drain_delay_ms`."""
+    cluster = start_simulation(spec, None, 1, has_deadlines=True)
+    submission = replace(submission, partition=(0, 1), pinned=True, seed=1)
+    if submission.bindings:
+        (program,) = compile_batch(submission, cluster.testbed, max_program_count=1)
+    else:
+        program = compile_submission(submission, cluster.testbed)
+    assert cluster.wait_until_ready()
+    job = cluster.submit(program, at_ns=0 if drain_delay_ms else cluster.time_ns + SECOND)
+    cluster.simulator.run_for(drain_delay_ms * MILLISECOND)
     cluster.call(cluster.groups[0], SetDrained(True, link=(0, 1)), NoneType)
-    job = cluster.submit(program)
     assert cluster.run_until_done()
-    assert job.status.consumed_pair_count == 3 * job.status.remote_operation_count
-    assert job.status.executions > 20
+    assert job.status.executions - (job.status.added_executions or 0) == program.executions
+    return job.status, cluster.read_results(job)
+
+
+def count_detour_executions(source, spec=RING, **fields):
+    context = CompileContext(excluded_devices=ExcludedDevices(links=frozenset({(0, 1)})))
+    return compile_submission(Submission(source, (0, 1), pinned=True, **fields), Testbed(spec), context).executions
+
+
+def assert_executions_ran_in_turn(results):
+    remotes = sorted((result.execution, result.ready_at, result.finished_at) for result in results if result.pairs)
+    assert all(later[1] > earlier[2] for earlier, later in pairwise(remotes))
+
+
+@pytest.mark.parametrize("noise", [None, ProgramNoise(t2_ms=3000), ProgramNoise(memory_coherence_ms=300)])
+def test_executions_follow_a_link_that_is_drained_after_the_compilation(noise):
+    status, results = run_on_detour(Submission(BELL, noise=noise))
+    assert status.consumed_pair_count == 3 * status.remote_operation_count
+    assert status.executions == count_detour_executions(BELL, noise=noise) > 10
+    assert (sum(status.counts.values()), status.sampling_note) == (1024, None)
+    assert_executions_ran_in_turn(results)
+
+
+def test_executions_follow_a_link_that_is_drained_during_the_run():
+    source = BELL.replace("h q[0];", "h q[0]; delay[300ms] q[0];")
+    status, _ = run_on_detour(Submission(source, shots=256), drain_delay_ms=200)
+    assert status.rollback_count == 1
+    assert status.executions == count_detour_executions(source, shots=256) > 10
+
+
+def test_points_of_a_batch_on_a_detour_run_in_turn_with_their_own_executions():
+    status, results = run_on_detour(Submission(ROTATION, shots=128, bindings={"theta": (0.0, np.pi, 0.0)}))
+    assert status.point_executions == count_detour_executions(BELL, shots=128) > 1
+    assert [max(counts, key=counts.get) for counts in status.point_counts] == ["00", "11", "00"]
+    assert_executions_ran_in_turn(results)
+
+
+def test_deadline_on_a_detour_reduces_omitted_shots_and_states_the_error_of_explicit_ones():
+    omitted, explicit = (run_on_detour(Submission(BELL, deadline_s=2, shots=shots))[0] for shots in (None, 1024))
+    for status in (omitted, explicit):
+        assert 1 < status.executions < count_detour_executions(BELL)
+        assert status.finished_at - status.submitted_at < 2
+    assert omitted.sampling_note.startswith(f"shots reduced to {sum(omitted.counts.values())}: ")
+    assert count_detour_executions(BELL, shots=omitted.shots) == omitted.executions
+    assert re.match(r"counts may have [\d.]+ times their binomial error", explicit.sampling_note)
+    assert sum(explicit.counts.values()) == 1024
+
+
+def test_explicit_executions_stay_on_a_detour():
+    assert run_on_detour(Submission(BELL, executions=1))[0].executions == 1
 
 
 def test_program_without_a_route_in_service_gets_the_executions_of_all_devices():
@@ -312,6 +379,24 @@ def test_placement_does_not_depend_on_shots():
     single, repeated = ({tuple(route) for route in record.results["route"].dropna()} for record in records)
     assert records[1].status.executions > 10
     assert single == repeated
+
+
+def test_route_of_each_gate_does_not_depend_on_shots():
+    """The link from 0 to 1 is so slow that some gates take three hops."""
+    source = f"{HEADER.replace('[2] q', '[4] q')} cx q[0], q[1]; {'cx q[2], q[3];' * 39} c = measure q[0:1];"
+    cluster = VirtualCluster(WEAK_LINK, seed=1)
+    results = cluster.submit(source, partition=(0, 1, 0, 1), pinned=True, shots=240).fetch_record().results
+    hop_counts = results["route"].dropna().map(len) - 1
+    assert results["execution"].max() > 8 and set(hop_counts) == {1, 3}
+    assert hop_counts[results["operation"] == 0].nunique() == 1
+
+
+def test_pinned_programs_side_by_side_take_no_detour():
+    source = ROTATION.replace("cx q[0], q[1];", "cx q[0], q[1];" * 3)
+    batch = VirtualCluster(WEAK_LINK, seed=1).submit_batch(source, {"theta": [0.0] * 48}, partition=(0, 1), pinned=True)
+    programs = batch.result().programs
+    assert len(programs) >= 8
+    assert all(program.consumed_pair_count == program.remote_operation_count for program in programs)
 
 
 def test_programs_side_by_side_keep_single_hops():

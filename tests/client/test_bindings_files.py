@@ -186,6 +186,9 @@ def test_point_that_is_labeled_with_a_symbol_runs(tmp_path, labels):
         ("note,a,b\nx,1,5\ny,3,2\nMin,1,2\nMax,3,5\n", "minimum"),
         ("note,a,b\nx,1,5\ny,3,2\nMaximum value,3,5\n", "maximum"),
         ("note,a,b\nx,1,5\ny,7,3\nCount,2,2\n", "count"),
+        ("note,a,b\nx,1,5\ny,3,2\n,3,5\n", "maximum"),
+        ("a,b\n0.1,5\n0.7,3\n2,2\n", "count"),
+        ("a,b\n1,2\n7,5\n18,4.5\n", "variance"),
     ],
 )
 def test_row_with_the_statistics_of_the_others_is_refused(tmp_path, text, statistic):

@@ -19,7 +19,7 @@ def test_first_uncommitted_rank_follows_commits_in_any_order(deadline_s, monkeyp
     source = "qreg q[3];" + "h q; cx q[0],q[1]; x q[1];" * 3
     submission = Submission(source, partition=(0,) * 3, shots=0, executions=3, optimize=False, deadline_s=deadline_s)
     program = compile_submission(submission, Testbed(build_line_testbed(2)))
-    progress = Progress(record := ProgressRecord(), program)
+    progress = Progress(record := ProgressRecord(), program, program.executions)
     operations = view_int32(decode_part_graph(program.graph.parts[0]).ranks).argsort()
     numbers = np.concatenate([operations + execution * len(operations) for execution in range(3)])
     random = Random(1)

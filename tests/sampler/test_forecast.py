@@ -11,7 +11,6 @@ from qlease.model.program import Submission
 from qlease.model.time_units import MILLISECOND
 from qlease.sampler.planning.forecast import forecast_job
 from tests.compiler.reference import QASM3
-from tests.expected_failures import expect_failure
 
 TESTBED = testbeds.Testbed(testbeds.TestbedSpec(t1_ms=10_000))
 
@@ -41,18 +40,22 @@ def test_operation_waits_for_its_qubits_and_measured_bits_only():
 
 
 @pytest.mark.parametrize(
-    ("gate", "options"),
-    [("x", {"executions": 10}), ("input float t; rx(t)", {"executions": 1, "bindings": {"t": (1.0, 2.0, 3.0)}})],
+    ("gate", "options", "wait_ms"),
+    [
+        ("x", {"executions": 10}, 90),
+        ("x", {"executions": 1000}, 100),
+        ("input float t; rx(t)", {"executions": 1, "bindings": {"t": (1.0, 2.0, 3.0)}}, 67),
+    ],
 )
-def test_qubit_that_finishes_an_execution_early_waits_in_the_next(gate, options):
+def test_qubit_that_finishes_an_execution_early_waits_in_the_next(gate, options, wait_ms):
+    """It waits for 100 ms in every execution but the first."""
     source = f"{QASM3} qubit q; qubit a; {gate} q; cx q, a; delay[100ms] a; bit c = measure a;"
     submission = Submission(source, processor_count=1, **options)
     program = _compile_point(submission, _select_target(submission, TESTBED, DEFAULT_CONTEXT))
     end_times_ms = np.frombuffer(forecast_job(program, TESTBED).executed_times_ns, np.int64) / MILLISECOND
-    assert end_times_ms == pytest.approx([0, 100, 200, 200], abs=2)
+    assert end_times_ms == pytest.approx([0, wait_ms, wait_ms + 100, wait_ms + 100], abs=2)
 
 
-@expect_failure("only the second execution is forecast", "end_times_ms[0] > 30")
 @pytest.mark.parametrize(
     "body",
     ["x q; delay[100ms] a; cx q, a; delay[100ms] q;", "x q; cx q, a; cx a, b; delay[100ms] b;"],

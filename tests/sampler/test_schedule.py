@@ -20,7 +20,6 @@ from qlease.sampler import outputs
 from qlease.sampler.noise import schedule
 from qlease.verify import simulated_cluster
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
-from tests.expected_failures import expect_failure
 from tests.verify.dynamic_circuits import create_dynamic_operations, format_qasm
 from tests.verify.harness import build_line_testbed, create_cluster
 
@@ -163,12 +162,7 @@ def test_fault_is_left_out_of_the_queue_of_a_link(sampling_jobs, fault):
     assert actual_ns.max() == pytest.approx(expected_ns.max(), rel=0.01)
 
 
-CONTROLLER_FAILURE = expect_failure(
-    "only the controller knows the waits that a rollback interrupts", "assert actual_end_ns"
-)
-
-
-@pytest.mark.parametrize("worker", ["worker-1", "worker-2", pytest.param("worker-0", marks=CONTROLLER_FAILURE)])
+@pytest.mark.parametrize("worker", ["worker-1", "worker-2", "worker-0"])
 def test_rollback_is_left_out_of_a_chain_that_longer_routes_starve(sampling_jobs, worker):
     for inject_fault in (None, lambda cluster: restart_worker(cluster, worker)):
         run_program(repeat(CONTENDED_GATES, 100), (0, 3, 0, 2, 1, 3, 1, 2), inject_fault, claim_protocol="wound-wait")
@@ -210,13 +204,11 @@ def test_lost_gates_on_the_middle_link_of_a_route_are_counted_once(sampling_jobs
     assert actual_ms[-1] == pytest.approx(expected_ms[-1], rel=0.02)
 
 
-@expect_failure("a new epoch computes the deadlines of the waiting operations again", "assert actual_ms ==")
 def test_rollback_keeps_the_order_of_the_gates_on_a_shared_link(sampling_jobs):
     expected_ms, actual_ms = compare_chain_ends_ms(sampling_jobs, (1, 2), 250, 2, restart_worker)
     assert actual_ms == pytest.approx(expected_ms, abs=5)
 
 
-@expect_failure("routes with different ends on one link resume their waits independently", "assert actual_ms[-1]")
 def test_rollback_removes_no_period_of_a_link_that_different_routes_share(sampling_jobs):
     """The link between processors 1 and 2 needs 32 periods for its 32 pairs."""
 
@@ -300,7 +292,7 @@ def test_fault_lengthens_none_of_the_default_executions(sampling_jobs):
     cluster.simulator.run_for(300 * MILLISECOND)
     restart_worker(cluster)
     assert cluster.run_until_done()
-    times_ns = get_times_ns(sampling_jobs[0]).reshape(job.status.executions, -1)
+    times_ns = get_times_ns(sampling_jobs[0]).reshape(job.status.point_executions, -1)
     assert job.status.rollback_count and len(times_ns) > 1
-    lengths_ns = np.diff(times_ns.max(axis=1), prepend=0)
+    lengths_ns = np.diff(np.sort(times_ns.max(axis=1)), prepend=0)
     assert np.ptp(lengths_ns) < 50 * MILLISECOND

@@ -117,7 +117,11 @@ def find_answer_problem(job: WorkloadJob, status: ProgramStatus) -> str | None:
         expected_counts = {f"{prefix}operation_count": job.profile.operation_count}
         if job.submission.partition is not None:
             expected_counts[f"{prefix}remote_operation_count"] = job.profile.remote_operation_count
-        comparisons += [(field, getattr(status, field), count) for field, count in expected_counts.items()]
+        submitted_executions = status.executions - (status.added_executions or 0)
+        comparisons += [
+            (field, getattr(status, field), count * status.executions // submitted_executions)
+            for field, count in expected_counts.items()
+        ]
     if any(tables) or (_has_known_answer(job) and not status.sampling_note):
         shot_count = status.shots if job.submission.shots is None else job.submission.shots
         bindings = job.submission.bindings or {}

@@ -119,7 +119,7 @@ def print_program(status: "ProgramStatus") -> None:
         rows.append(("Note", status.sampling_note))
     print_table(rows)
     if status.counts:
-        _print_counts(status.counts, status.executions)
+        _print_counts(status.counts, status.point_executions)
     if status.points:
         _print_point_counts(status.point_counts or [], status.points.first)
 

@@ -172,14 +172,13 @@ class BatchHandle(Handle[BatchStatus]):
                 f"batch {self.id} is incomplete: its programs have {stored_count:,} of {status.point_count:,} points"
             )
 
-    def locate_point(self, point: int) -> tuple[ProgramHandle, range]:
+    def locate_point(self, point: int) -> tuple[ProgramHandle, Sequence[int]]:
         """Return the program that runs `point`, and the executions that belong to it there."""
         point = range(self.last_status.point_count)[point]
         for job in self.jobs:
             points = job.last_status.points
             if points is not None and 0 <= (offset := point - points.first) < points.count:
-                execution_count = job.last_status.point_executions
-                return job, range(offset * execution_count, (offset + 1) * execution_count)
+                return job, job.last_status.list_point_executions(offset)
         raise NotFoundError(f"the program of point {point} of batch {self.id} was deleted or is not stored yet")
 
     def fetch_record(self, *, wait: bool = True) -> "BatchRecord":

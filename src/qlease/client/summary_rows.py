@@ -61,8 +61,9 @@ def check_summary_rows(
     for texts in columns:
         for point in _list_unusual_labels(texts[: len(rows)]):
             if names := _match_statistics(rows[:point], rows[point]):
+                label = f"is labeled {texts[point]!r:.40}" if texts[point].strip() else "has no label"
                 raise InvalidInputError(
-                    f"point {point} is labeled {texts[point]!r:.40}, and has the {names[0]} of the rows above it; "
+                    f"point {point} {label}, and has the {names[0]} of the rows above it; "
                     "remove that row, or change its label if it is a point"
                 )
     for point in range(len(rows) - 1, len(rows) - 1 - _MAX_SUMMARY_ROW_COUNT * is_table, -1):
@@ -79,12 +80,15 @@ def check_summary_rows(
 def _find_block_statistic(points: _Floats, block: _Floats) -> str | None:
     """Return the statistic of `points` in the first row of `block`, if that block of last rows looks like a summary.
 
-    Grids, repeated scans and the scan 0, 1, 2, ... also end with statistics, but a count, a variance or old values.
+    Grids, repeated scans and the scan 0, 1, 2, ... also end with statistics, but old values, or a count or a
+    variance that continues their steps.
     """
     matches = [_match_statistics(points, row) for row in block]
     matches = [[] if names == [_MIXED_STATISTIC] and len(block) > 1 else names for names in matches]
     is_new = ~np.all([np.isin(cells, column) for cells, column in zip(block.T, points.T, strict=True)], axis=0)
-    is_computed = any(set(names) - {"count", "variance"} for names in itertools.compress(matches, is_new))
+    is_step = np.allclose(block[0] - points[-1], points[-1] - points[-2], rtol=_ROUNDED_TOLERANCE)
+    scan_statistics = {"count", "variance"} if is_step or len(block) > 1 else set()
+    is_computed = any(set(names) - scan_statistics for names in itertools.compress(matches, is_new))
     is_mean = len(block) == 1 and "mean" in matches[0] and np.ptp(points, axis=0).any()
     # Other rows may have statistics that are unknown here, but no two rows have the same one.
     known = list(filter(None, map(tuple, matches)))
@@ -95,12 +99,15 @@ def _find_block_statistic(points: _Floats, block: _Floats) -> str | None:
 def _list_unusual_labels(texts: list[str]) -> list[int]:
     """Return the indices of the first and last label with a summary's word, and of a last label of its own kind.
 
-    That is the only one with letters and without a number, and no part of another, as `pi` is of `pi/3`.
+    That is the only empty one, or the only one with letters and without a number that is no part of another, as `pi`
+    is of `pi/3`.
     """
     points = [point for point, text in enumerate(texts) if _SUMMARY_WORD.search(text)]
     points = points[:1] + points[-1:]
     is_word = [any(map(str.isalpha, text)) and not any(map(str.isdigit, text)) for text in texts]
-    if texts and is_word[-1] and not any(is_word[:-1]) and not any(texts[-1] in text for text in texts[:-1]):
+    is_only_word = any(is_word[-1:]) and not any(is_word[:-1]) and not any(texts[-1] in text for text in texts[:-1])
+    is_only_empty = len(texts) > 1 and all(map(str.strip, texts[:-1])) and not texts[-1].strip()
+    if is_only_word or is_only_empty:
         points.append(len(texts) - 1)
     return points
 

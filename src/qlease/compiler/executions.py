@@ -1,18 +1,12 @@
-"""Chooses the executions of a program that omits `executions`, so that its counts have their binomial error.
+"""Chooses the executions of a program that omits `executions`, so that its counts have their binomial error."""
 
-With m shots in each execution and a shot correlation r, a count has 1 + (m - 1) r times its binomial variance.
-See journal/default-executions.md.
-"""
-
-import math
 from typing import NamedTuple
 
 import msgspec
 
 from qlease.compiler.context import CompileContext
-from qlease.compiler.idle_routes import IdleRoutes
 from qlease.compiler.limits import MAX_EXECUTIONS
-from qlease.compiler.wait_model import estimate_shot_correlation
+from qlease.model.default_executions import DefaultExecutions, compute_max_shots, count_executions
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Demand
 from qlease.model.repetition import repeat_demand
 from qlease.model.testbed import Testbed
@@ -20,10 +14,9 @@ from qlease.model.time_units import SECOND
 from qlease.protocol.pacing import estimate_barrier_ns
 from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.sampler.planning.plan import DEFAULT_SHOTS
+from qlease.scheduler.performance.route_set import RouteSet
+from qlease.scheduler.performance.wait_model import estimate_shot_correlation, sum_error_rates
 
-# The variance of any count over its binomial variance. The standard errors are then within factors of 1.22 and 1.41.
-MAX_VARIANCE_RATIO = 1.5
-MAX_SINGLE_EXECUTION_VARIANCE_RATIO = 2.0
 # With `shots` omitted, the dependency chains of all executions take at most this long, times `time_scale`.
 DEFAULT_DURATION_S = 300
 
@@ -32,7 +25,8 @@ class ExecutionPlan(NamedTuple):
     """`max_shots` fit the limits on executions, and `note` says so if the default shots do not.
 
     `refusal` is the message for explicit shots that do not.
-    `can_mark_repetitions` is whether the cluster's protocol version has `Demand.repetition_count`.
+    `can_mark_repetitions` is whether the cluster's protocol version has `Demand.repetition_count`, and `defaults` is
+    for `Demand.default_executions`.
     """
 
     shot_correlation: float
@@ -41,10 +35,14 @@ class ExecutionPlan(NamedTuple):
     note: str | None
     can_mark_repetitions: bool = False
     refusal: str | None = None
+    defaults: DefaultExecutions | msgspec.UnsetType = msgspec.UNSET
 
     def repeat_program(self, program: CompiledProgram, shots: int, is_batch: bool) -> CompiledProgram:
         """Return `program`, which has one execution, with as many as `shots` need."""
         count = count_executions(shots, self.shot_correlation)
+        if shots and self.defaults:
+            demand = msgspec.structs.replace(program.demand, default_executions=self.defaults)
+            program = msgspec.structs.replace(program, demand=demand)
         if not shots or (count == 1 and not is_batch):
             return program
 
@@ -71,7 +69,7 @@ def plan_executions(
     demand, requested_shots = program.demand, DEFAULT_SHOTS if shots is None else shots
     if program.ideal or not requested_shots:
         return ExecutionPlan(0.0, requested_shots, 0, None)
-    routes, correlation, barrier_ns = IdleRoutes(), 0.0, 0
+    routes, correlation, barrier_ns = RouteSet(), 0.0, 0
     if demand.edges:
         # The planner needs SciPy, which takes a quarter of a second to import.
         from qlease.compiler.idle_planner import get_idle_planner
@@ -80,8 +78,9 @@ def plan_executions(
     can_mark_repetitions = context.protocol_version >= RELEASE_0_8_VERSION
     # Earlier versions keep a pool's pairs through a barrier, so that further executions would shift the mean.
     has_pools = bool(demand.edges) and context.settings.is_pooling and can_mark_repetitions
+    error_rate = sum_error_rates(demand, testbed)
     if is_noise_wait_dependent(routes, testbed, has_pools):
-        correlation = estimate_shot_correlation(demand, routes, testbed, context.settings)
+        correlation = estimate_shot_correlation(demand, routes, cluster_testbed, context.settings, error_rate)
         barrier_ns = estimate_barrier_ns(testbed, demand)
     max_counts = {
         f"{MAX_EXECUTIONS:,} executions": MAX_EXECUTIONS,
@@ -92,12 +91,13 @@ def plan_executions(
         budget_ns = testbed.scale_host_duration(DEFAULT_DURATION_S * SECOND)
         max_counts[f"{budget_ns / SECOND:g} s without explicit `shots`"] = max(budget_ns // execution_ns, 1)
     limit, max_count = min(max_counts.items(), key=lambda item: item[1])
+    plan = ExecutionPlan(correlation, requested_shots, barrier_ns, None, can_mark_repetitions)
+    if can_mark_repetitions and demand.edges:
+        barrier_ns = barrier_ns or estimate_barrier_ns(testbed, demand)
+        plan = plan._replace(defaults=DefaultExecutions(correlation, error_rate, barrier_ns, max_count, shots is None))
     if (count := count_executions(requested_shots, correlation)) <= max_count:
-        return ExecutionPlan(correlation, requested_shots, barrier_ns, None, can_mark_repetitions)
-    max_shots = max(
-        max_count * _count_shared_shots(correlation, MAX_VARIANCE_RATIO),
-        _count_shared_shots(correlation, MAX_SINGLE_EXECUTION_VARIANCE_RATIO),
-    )
+        return plan
+    max_shots = compute_max_shots(max_count, correlation)
     reason = (
         f"the waits for pairs vary, so {requested_shots:,} shots need {count:,} executions to have their binomial "
         f"error, which exceeds the limit of {limit}"
@@ -107,12 +107,12 @@ def plan_executions(
             f"too many executions: {reason}; request at most {max_shots:,} shots, or set `executions` to accept "
             "counts that scatter more"
         )
-        return ExecutionPlan(correlation, max_shots, barrier_ns, None, can_mark_repetitions, refusal)
+        return plan._replace(max_shots=max_shots, refusal=refusal)
     note = f"shots reduced to {max_shots:,}: {reason}"
-    return ExecutionPlan(correlation, max_shots, barrier_ns, note, can_mark_repetitions)
+    return plan._replace(max_shots=max_shots, note=note)
 
 
-def is_noise_wait_dependent(routes: IdleRoutes, testbed: Testbed, has_pools: bool) -> bool:
+def is_noise_wait_dependent(routes: RouteSet, testbed: Testbed, has_pools: bool) -> bool:
     """Return whether waits change the noise of a program with `routes`. If so, its executions must not overlap.
 
     Data qubits relax while they wait. A pair decays while it waits for another hop, for a round, or in a pool.
@@ -143,15 +143,3 @@ def is_noise_load_dependent(program: CompiledProgram, testbed: Testbed) -> bool:
     }
     links = {(link.initial_fidelity, link.delay_ns) for link in testbed.links if demand.edges}
     return max(len(processors), len(links)) > 1
-
-
-def count_executions(shots: int, shot_correlation: float) -> int:
-    """Return the fewest executions with which `shots` are within the limits on the variance ratio."""
-    if 1 + (shots - 1) * shot_correlation <= MAX_SINGLE_EXECUTION_VARIANCE_RATIO:
-        return 1
-    return math.ceil(shots / _count_shared_shots(shot_correlation, MAX_VARIANCE_RATIO))
-
-
-def _count_shared_shots(shot_correlation: float, variance_ratio: float) -> int:
-    """Return the most shots that may share one execution."""
-    return math.floor(1 + (variance_ratio - 1) / shot_correlation)

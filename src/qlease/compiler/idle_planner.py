@@ -5,14 +5,14 @@ import functools
 import itertools
 
 from qlease.compiler.context import CompileContext
-from qlease.compiler.idle_routes import IdleRoutes
 from qlease.model.errors import InvalidInputError, ProgramRefusedError
-from qlease.model.program import Demand
+from qlease.model.program import Demand, Placement
 from qlease.model.steps import run_steps
 from qlease.model.testbed import Testbed
 from qlease.scheduler.performance.load import Load
 from qlease.scheduler.performance.network import IntArray, Network
-from qlease.scheduler.performance.route_model import Route, RouteModel
+from qlease.scheduler.performance.route_model import RouteModel
+from qlease.scheduler.performance.route_set import RouteSet, collect_routes
 from qlease.scheduler.placement.affinity import ShardAffinity
 from qlease.scheduler.placement.planner import BUILT_IN_POLICIES, is_costly_to_plan, load_policy, plan_program
 from qlease.scheduler.placement.region import MAX_FULL_SEARCH_SIZE
@@ -31,15 +31,14 @@ class IdlePlanner:
         self.testbed = testbed
         self.context = context
 
-    def find_routes(self, demand: Demand) -> IdleRoutes:
+    def find_routes(self, demand: Demand) -> RouteSet:
         """Return the routes of `demand`, which has one execution and an edge."""
         for network, affinities in self._networks:
             selected = itertools.islice(itertools.cycle(affinities), self._count_placements(demand, len(affinities)))
             with contextlib.suppress(ProgramRefusedError):
-                edges = [edge for item in selected for edge in self._plan_routes(network, demand, item)]
-                swapping, routes = network.model.choose_swapping(demand), dict.fromkeys(itertools.chain(*edges))
-                return IdleRoutes(tuple(edges), tuple(network.model.get_profile(route, swapping) for route in routes))
-        return IdleRoutes()
+                placements = [self._place_program(network, demand, item) for item in selected]
+                return collect_routes(network.model, demand, placements)
+        return RouteSet()
 
     def _count_placements(self, demand: Demand, neighborhood_count: int) -> int:
         if is_costly_to_plan(demand):
@@ -71,9 +70,9 @@ class IdlePlanner:
             # A gateway's host may lack a module that only the schedulers' hosts have.
             return load_policy("load-aware")
 
-    def _plan_routes(self, network: Network, demand: Demand, affinity: IntArray | None) -> list[tuple[Route, ...]]:
+    def _place_program(self, network: Network, demand: Demand, affinity: IntArray | None) -> Placement:
         steps = plan_program(self._policy, network, demand, Load(network), network.data_qubits, affinity)
-        return [tuple(dict.fromkeys(routes)) for routes in run_steps(steps).placement.routes]
+        return run_steps(steps).placement
 
 
 @functools.lru_cache(maxsize=4)

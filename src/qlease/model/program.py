@@ -1,12 +1,15 @@
 """A program as it is submitted, compiled, placed and reported."""
 
 import hashlib
+from collections.abc import Sequence
 from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
 from qlease.model.circuit import Circuit
+from qlease.model.default_executions import DefaultExecutions
+from qlease.model.execution_repeats import ExecutionRepeat, list_sampled_executions
 from qlease.model.graph import ProgramGraph
 from qlease.model.purification import MAX_ROUND_COUNT, PairNoise
 from qlease.model.testbed import ProcessorSpec, ProgramNoise
@@ -137,7 +140,9 @@ class Demand(msgspec.Struct, frozen=True):
     of the testbed, which an update does not change.
     A program with a deadline has four more fields. `lease_divisor` is that of `compute_lease_divisor`, and
     `total_local_ns` sums the durations of all local operations. `max_remote_depth` and `max_correction_depth` are those
-    of the chain that is longest without its local operations. These seven fields need `RELEASE_0_8_VERSION`.
+    of the chain that is longest without its local operations.
+    A program with remote operations and omitted `executions` has `default_executions`.
+    These eight fields need `RELEASE_0_8_VERSION`.
     """
 
     qubit_counts: tuple[int, ...]
@@ -170,6 +175,7 @@ class Demand(msgspec.Struct, frozen=True):
     total_local_ns: int | UnsetType = UNSET
     max_remote_depth: int | UnsetType = UNSET
     max_correction_depth: float | UnsetType = UNSET
+    default_executions: DefaultExecutions | UnsetType = UNSET
 
     @property
     def correction_wait_count(self) -> float:
@@ -324,11 +330,23 @@ class ProgramStatus(RunOptions, frozen=True, kw_only=True, omit_defaults=False):
     # The settings that differed from the configuration's `original_settings` at its submission. It is absent if the
     # cluster had not activated protocol version 10 by then.
     changed_settings: dict[str, Any] | UnsetType = UNSET
+    # How many of `executions` were added after the submission. It is absent if none was.
+    added_executions: int | UnsetType = UNSET
+    # Each entry has `count` executions from the index `interrupted`, which get no shots because a rollback changed
+    # their waits, and the first index of their `replacement`. It is absent if there are none.
+    repeated_executions: tuple[ExecutionRepeat, ...] | UnsetType = UNSET
 
     @property
     def point_executions(self) -> int:
         """The executions on which `counts`, or each table of `point_counts`, rests."""
-        return self.executions // (self.points.count if self.points else 1)
+        repeated_count = sum(repeat.count for repeat in self.repeated_executions or ())
+        return (self.executions - repeated_count) // (self.points.count if self.points else 1)
+
+    def list_point_executions(self, index: int = 0) -> Sequence[int]:
+        """Return the executions on which `counts`, or table `index` of `point_counts`, rests."""
+        repeats, count = self.repeated_executions, self.point_executions
+        executions = list_sampled_executions(self.executions, repeats) if repeats else range(self.executions)
+        return executions[index * count : (index + 1) * count]
 
     def with_counts(self, counts: Counts | None) -> "ProgramStatus":
         if isinstance(counts, list):

@@ -37,7 +37,9 @@ def extract_repetition(demand: Demand) -> Demand:
         total -= (count - 1) * increment
         return total // count if isinstance(total, int) else total / count
 
-    return replace(_convert_totals(demand, divide_total), repetition_count=UNSET, barrier_ns=0)
+    return replace(
+        _convert_totals(demand, divide_total), repetition_count=UNSET, barrier_ns=0, default_executions=UNSET
+    )
 
 
 def _convert_totals(demand: Demand, convert: Callable[[Any, Any], Any]) -> Demand:

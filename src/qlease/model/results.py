@@ -179,3 +179,5 @@ class SamplingJob(msgspec.Struct, frozen=True):
     has_barriers: bool = False
     # The three `OperationResult.pair_errors` (float64) of each remote operation, if the program may purify.
     pair_errors: bytes = b""
+    # Whether the program has further executions, which get no shots because they were repeated.
+    has_repeats: bool = False

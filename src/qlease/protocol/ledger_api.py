@@ -6,6 +6,7 @@ read is linearizable. `wait_ms` lets the shard hold the response until there is 
 
 import msgspec
 
+from qlease.model.execution_repeats import ExecutionRepeat
 from qlease.model.program import Counts, Demand, Placement, ProgramStatus
 from qlease.model.testbed import ProcessorSpec
 from qlease.protocol.archive import ArchivePolicy
@@ -79,12 +80,14 @@ class PlaceProgram(LedgerRequest, frozen=True):
 
     The shard ignores a `version` that is not above the last. `delay_allowance_ns` is added to the deadlines of the
     program's operations, so on a contended link they yield to those of a program with a smaller allowance.
+    `shot_correlation` is that of `placement`, if the program's `Demand.default_executions` do not cover it.
     """
 
     program_id: str
     version: int
     placement: Placement | None
     delay_allowance_ns: int = 0
+    shot_correlation: float | msgspec.UnsetType = msgspec.UNSET
 
 
 class CreateProgram(LedgerRequest, frozen=True, omit_defaults=True):
@@ -306,6 +309,15 @@ class ClaimSamplingJob(LedgerRequest, frozen=True):
     expected_wait_s: float = 0.0
 
 
+class ExecutionChanges(msgspec.Struct, frozen=True):
+    """What a shard has changed in a `CompiledProgram`. `reduction` is as in `CommitCounts`."""
+
+    count: int
+    has_barriers: bool
+    repeats: tuple[ExecutionRepeat, ...]
+    reduction: tuple[int, str] | None
+
+
 class SamplingClaim(msgspec.Struct, frozen=True):
     """`source` and `first_page` answer the first `ReadBlob` of the program and its first `ReadResults`.
 
@@ -327,6 +339,7 @@ class SamplingClaim(msgspec.Struct, frozen=True):
     deadline_s: float = 0.0
     submitted_us: int | None = None
     added_processors: tuple[ProcessorSpec, ...] = ()
+    executions: ExecutionChanges | None = None
 
 
 class RenewSamplingClaim(LedgerRequest, frozen=True):
@@ -388,7 +401,8 @@ class ProgramProgress(msgspec.Struct, frozen=True, array_like=True):
 
     `deferred_ns` is for how long its shard has deferred its run. `remaining_path_fraction` is the share of its
     critical path that is not committed, and `path_ns` that path's nominal duration. Both are 0 without a deadline.
-    `is_busy` is set while its run is among a worker's `WorkerStatus.busy_runs`.
+    `is_busy` is set while its run is among a worker's `WorkerStatus.busy_runs`. `added_operation_count` has the
+    operations that the shard has added to those of the program's `Demand`.
     """
 
     program_id: str
@@ -402,6 +416,7 @@ class ProgramProgress(msgspec.Struct, frozen=True, array_like=True):
     remaining_path_fraction: float = 0.0
     path_ns: int = 0
     is_busy: bool = False
+    added_operation_count: int = 0
 
 
 class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):

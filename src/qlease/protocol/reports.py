@@ -233,6 +233,18 @@ class PartPlan(msgspec.Struct, array_like=True):
     arrivals: list[int]
 
 
+class RandomStreams(msgspec.Struct, array_like=True):
+    """Each group of `group_size` executions starts a sequence of random numbers for its run.
+
+    That depends on `seed` and on the group's first execution, or on the value of that in `originals`. None selects the
+    controller's own numbers.
+    """
+
+    seed: int
+    group_size: int
+    originals: dict[int, int | None]
+
+
 class RunPlan(msgspec.Struct, array_like=True):
     """What one worker needs for a run. `edges` lists the two parts of each of `placement.routes`.
 
@@ -243,7 +255,7 @@ class RunPlan(msgspec.Struct, array_like=True):
     execution's first to the highest committed one: 0 if it is not committed, and otherwise 4 plus the Pauli by-product
     of a remote operation's measured bits (1 is Z on the first qubit; 2 is X for CX, or Z for CZ, on the second).
     Only the worker of part `run % part count` gets `frame` and `committed`, and only if the program `has_frame`.
-    A controller gets those too, `committed` also with `has_relaxation`, and every part. Its executors get no part.
+    A controller gets those too, `streams`, and every part. Its executors get no part.
     `is_urgent` is that of its `ProgramGraph`, and `has_relaxation` that of its `CompiledProgram`.
     """
 
@@ -270,8 +282,9 @@ class RunPlan(msgspec.Struct, array_like=True):
     lifetime_ns: int | None = None
     # Only a backbone of release 0.7.0 reads this.
     has_deadline: bool = False
-    # Whether `Demand.barrier_ns` is set, from `RELEASE_0_8_VERSION` on.
+    # Whether the shard leases one execution at a time. Both fields need `RELEASE_0_8_VERSION`.
     has_barriers: bool = False
+    streams: RandomStreams | None = None
 
 
 class Lease(msgspec.Struct, array_like=True, gc=False):

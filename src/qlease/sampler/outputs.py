@@ -11,6 +11,8 @@ from qlease.model.results import SamplingJob
 from qlease.protocol.program_codec import decode_program, has_frame
 from qlease.sampler.circuit.exhaustion import ExhaustionCounter
 from qlease.sampler.circuit.trace_bits import FidelityMean, compute_execution_mean
+from qlease.sampler.counting import KeyCounter
+from qlease.sampler.executions import select_executions
 from qlease.sampler.noise.run_noise import NoiseModel
 from qlease.sampler.noise.timing import add_schedule
 from qlease.sampler.parities import encode_parities, pack_parities, sample_with_stim
@@ -23,7 +25,8 @@ from qlease.sampler.planning.plan import (
     compute_parity_bytes,
     join_notes,
 )
-from qlease.sampler.sampling import KeyCounter, iterate_batches, sample_counts, sample_points
+from qlease.sampler.points import reorder_executions
+from qlease.sampler.sampling import iterate_batches, sample_counts, sample_points
 from qlease.sampler.service.job_source import FetchedJob, encode_outputs
 from qlease.sampler.stim_export import format_stim_circuit
 
@@ -43,8 +46,13 @@ def decode_job(payload: bytes) -> SamplingJob:
     program, summary = decode_program(fetched.source), join_summaries(summaries)
     if program.processor_specs and fetched.added_processors:
         program = msgspec.structs.replace(program, processor_specs=program.processor_specs + fetched.added_processors)
+    order = None
+    if fetched.executions is not None:
+        program, summary, order = select_executions(program, summary, fetched.executions)
     job = build_sampling_job(fetched.program_id, program, summary, has_frame(fetched.source.blob))
-    return add_schedule(job, program, summary, epoch_processors)
+    job = msgspec.structs.replace(job, has_repeats=bool(fetched.executions and fetched.executions.repeats))
+    job = add_schedule(job, program, summary, epoch_processors)
+    return job if order is None else reorder_executions(job, order)
 
 
 def sample_outputs(job: SamplingJob) -> bytes:

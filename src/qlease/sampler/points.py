@@ -1,4 +1,4 @@
-"""Splits the job of a program with bindings into one job for each point."""
+"""Splits the job of a program with bindings into one job for each point, which gets consecutive executions."""
 
 from collections.abc import Iterator
 
@@ -7,6 +7,7 @@ import numpy as np
 
 from qlease.model.circuit import view_int32
 from qlease.model.results import SamplingJob
+from qlease.sampler.circuit.operations import Integers
 
 # The bytes per row of the columns that have a row for each listed operation number, and for every operation.
 _LISTED_COLUMNS = {
@@ -57,3 +58,25 @@ def iterate_point_jobs(job: SamplingJob) -> Iterator[SamplingJob]:
         circuit = msgspec.structs.replace(job.circuit, parameters=parameters.tobytes(), points=None)
         seed = compute_point_seed(job, point)
         yield msgspec.structs.replace(job, circuit=circuit, executions=executions, seed=seed, limit_s=None, **columns)
+
+
+def reorder_executions(job: SamplingJob, order: Integers) -> SamplingJob:
+    """Return the job whose execution i is `order[i]` of `job`, which must have barriers."""
+    assert job.has_barriers
+    count, indices = job.circuit.operation_count, order.argsort()
+
+    def take_rows(column: bytes, row_size: int, rows: Integers) -> bytes:
+        return np.frombuffer(column, np.uint8).reshape(-1, row_size)[rows].tobytes() if column else b""
+
+    def renumber_operations(numbers: Integers) -> Integers:
+        return np.asarray(indices[numbers // count] * count + numbers % count)
+
+    columns = {name: take_rows(getattr(job, name), size * count, order) for name, size in _OPERATION_COLUMNS.items()}
+    for key, sizes in _LISTED_COLUMNS.items():
+        numbers = renumber_operations(view_int32(getattr(job, key)))
+        rows = numbers.argsort()
+        columns[key] = numbers[rows].astype(np.int32).tobytes()
+        columns |= {name: take_rows(getattr(job, name), size, rows) for name, size in sizes.items()}
+    numbers, starts_ns = np.frombuffer(job.start_times_ns, dtype=np.int64).reshape(-1, 2).T
+    columns["start_times_ns"] = np.column_stack((renumber_operations(numbers), starts_ns)).tobytes()
+    return msgspec.structs.replace(job, **columns)

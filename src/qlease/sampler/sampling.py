@@ -25,6 +25,7 @@ from qlease.sampler.circuit.exhaustion import ExhaustionCounter
 from qlease.sampler.circuit.noisy_circuit import Component, NoisyCircuit
 from qlease.sampler.circuit.operations import Bits, Integers
 from qlease.sampler.circuit.trace_bits import FidelityMean
+from qlease.sampler.counting import KeyCounter, decode_keys, format_keys
 from qlease.sampler.noise.channels import Errors
 from qlease.sampler.noise.run_noise import InjectedErrors
 from qlease.sampler.planning.costs import TRIAL_LIMITS_S
@@ -47,22 +48,6 @@ def sample_counts(
     for clbits in iterate_batches(job, method, injected_errors, fidelity, exhaustion, point):
         counter.add_batch(clbits)
     return counter.get_counts()
-
-
-class KeyCounter:
-    """Counts the keys of batches of shots without keeping the batches."""
-
-    def __init__(self, registers: tuple[tuple[str, int], ...]) -> None:
-        self._registers = registers
-        self._counts: Counter[bytes] = Counter()
-
-    def add_batch(self, clbits: Bits) -> Bits:
-        """Count the shots of `clbits[clbit, shot]`, and return it."""
-        self._counts.update(_format_keys(clbits, self._registers))
-        return clbits
-
-    def get_counts(self) -> dict[str, int]:
-        return _decode_keys(self._counts)
 
 
 def iterate_batches(
@@ -139,10 +124,10 @@ def sample_points(
             draws = [_PointDraw(point, point * executions_per_point + executions, generators[point]) for point in group]
             clbits = _sample_ensemble(circuit, samplers, draws)
             _compute_bits(job, clbits, exhaustion, group)
-            keys = iter(_format_keys(clbits, job.circuit.registers))
+            keys = iter(format_keys(clbits, job.circuit.registers))
             for point in group:
                 counts[point].update(itertools.islice(keys, len(executions)))
-    return list(map(_decode_keys, counts))
+    return list(map(decode_keys, counts))
 
 
 class _PointDraw(NamedTuple):
@@ -182,10 +167,6 @@ def _compute_bits(job: SamplingJob, clbits: Bits, exhaustion: ExhaustionCounter 
         clbits[clbit] = value
 
 
-def _decode_keys(counts: Counter[bytes]) -> dict[str, int]:
-    return {key[:-1].decode(): counts[key] for key in sorted(counts)}
-
-
 def _choose_methods(job: SamplingJob, circuit: NoisyCircuit) -> list[Method]:
     """Return each component's method. The planned ones do not apply to an earlier version's job, or to other noise."""
     planned = cast(tuple[Method, ...], job.methods)
@@ -213,12 +194,3 @@ def _create_sampler(
     if len(component.error_rows) or component.operations.is_conditional.any() or component.observed_paulis.any():
         return StabilizerSampler(component, meter)
     return StimSampler(component.operations)
-
-
-def _format_keys(clbits: Bits, registers: tuple[tuple[str, int], ...]) -> list[bytes]:
-    """Return each shot's key and a trailing space: the last register first, and each one's highest bit first."""
-    sizes = [size for _, size in registers]
-    digits = clbits[: sum(sizes)] + np.uint8(ord("0"))
-    characters = np.insert(digits, np.cumsum([0, *sizes[:-1]]), ord(" "), axis=0)
-    keys: list[bytes] = np.ascontiguousarray(characters[::-1].T).view(f"S{len(characters)}").ravel().tolist()
-    return keys

@@ -4,6 +4,8 @@ import abc
 import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
+from msgspec import UNSET
+
 from qlease.catalog.controllers.sampling_backlog import SamplingBacklog
 from qlease.catalog.controllers.shards import ShardFollower
 from qlease.catalog.controllers.timeouts import TimeoutMonitor
@@ -22,6 +24,7 @@ from qlease.runtime.rpc.client import RequestClient
 from qlease.scheduler.admission.memory import MemoryBudget
 from qlease.scheduler.admission.sampling_deadlines import DeadlineJob
 from qlease.scheduler.performance.network import IntArray, Network
+from qlease.scheduler.performance.placed_waits import find_unexpected_correlation
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.scheduler.reservations.dispatch import Dispatcher
 from qlease.scheduler.reservations.program import ScheduledProgram, State
@@ -260,17 +263,19 @@ class ProgramReconciler(abc.ABC):
     def _update_progress(self, program: ScheduledProgram, progress: ProgramProgress, step: float) -> None:
         demand = program.demand
         program.acknowledged_count = progress.acknowledged_operation_count
-        fraction = 1 - progress.acknowledged_operation_count / max(demand.operation_count, 1)
+        # The share of the admitted work that remains. Executions that the shard has added count up to all of it.
+        added_fraction = progress.added_operation_count / max(demand.operation_count, 1)
+        fraction = 1 - progress.acknowledged_operation_count / max(demand.operation_count, 1) + added_fraction
         if demand.deadline_s is not None:
             # Operations differ in duration, so a deadline counts the least advanced measure of its progress.
             remote_count = demand.remote_operation_count - progress.acknowledged_remote_operation_count
-            remote_fraction = remote_count / max(demand.remote_operation_count, 1)
+            remote_fraction = remote_count / max(demand.remote_operation_count, 1) + added_fraction
             # Fast links or overlapping executions shorten the nominal path, but not the delays that remain on it.
             local_s = min(demand.local_path_ns, progress.remaining_path_fraction * progress.path_ns) / SECOND
             local_fraction = min(local_s / self.table.estimate_duration_s(program), 1.0)
             fraction = max(fraction, remote_fraction, progress.remaining_path_fraction, local_fraction)
             step = _DEADLINE_PROGRESS_STEP
-        if abs(fraction - program.remaining_fraction) >= step:
+        if abs((fraction := min(fraction, 1.0)) - program.remaining_fraction) >= step:
             self.table.set_remaining_fraction(program, max(fraction, 0.0))
         if progress.placement_version > self._versions[program.id] and not program.is_foreign:
             self._commit_program(program, self._choose_version(progress.placement_version))
@@ -304,7 +309,10 @@ class ProgramReconciler(abc.ABC):
 
     def _build_record(self, program: ScheduledProgram, version: int) -> CatalogEntry:
         self._track_program(program.id, version)
-        placement = program.plan.placement if program.plan is not None and program.is_running else None
+        placement, correlation = None, None
+        if program.plan is not None and program.is_running:
+            placement = program.plan.placement
+            correlation = find_unexpected_correlation(self.dispatcher.network, placement, program.plan.footprint)
         return CatalogEntry(
             program.id,
             program.user,
@@ -314,6 +322,7 @@ class ProgramReconciler(abc.ABC):
             placement,
             program.delay_allowance_ns,
             self.get_shard_index(program.id),
+            shot_correlation=UNSET if correlation is None else correlation,
         )
 
     def _track_program(self, program_id: str, version: int) -> None:

@@ -10,7 +10,7 @@ from qlease.protocol.ledger_api import PlaceProgram
 class CatalogEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     """An admitted program. `placement` is None while it waits, and `version` is 0 until it first starts.
 
-    `shard` stores it. None is the first owner of its ID.
+    `shard` stores it. None is the first owner of its ID. `shot_correlation` is as in `PlaceProgram`.
 
     The other fields are for regional schedulers. That of `region` owns the record, and `revision` changes whenever
     another has written it. The `holders` are the other regions that keep their devices for `placement` or, until the
@@ -34,9 +34,12 @@ class CatalogEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     is_provisional: bool = False
     is_sampling: bool = False
     is_adopted: bool = False
+    shot_correlation: float | msgspec.UnsetType = msgspec.UNSET
 
     def get_shard(self, layout: Layout) -> int:
         return layout.list_owners(self.program_id)[0] if self.shard is None else self.shard
 
     def build_request(self) -> PlaceProgram:
-        return PlaceProgram(self.program_id, self.version, self.placement, self.delay_allowance_ns)
+        return PlaceProgram(
+            self.program_id, self.version, self.placement, self.delay_allowance_ns, self.shot_correlation
+        )

@@ -9,13 +9,14 @@ from qlease.devices.kernel.dataflow import CORRECTS_AT_ONCE, NEEDS_FRAME, append
 from qlease.devices.kernel.events import schedule_event
 from qlease.devices.kernel.fidelity import compute_budget_wait_ns, compute_fidelity
 from qlease.devices.kernel.frames import add_frame_source
-from qlease.devices.kernel.generation import append_herald, draw_uniform, fault_run
+from qlease.devices.kernel.generation import append_herald, fault_run
 from qlease.devices.kernel.heap import push_task
 from qlease.devices.kernel.hop_claims import end_claim
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.links import close_order, find_first_waiter, needs_booking, order_pair, update_link
 from qlease.devices.kernel.pools import report_reservations, store_spare, take_spare
 from qlease.devices.kernel.purification import add_input, finish_round, release_inputs, report_inputs
+from qlease.devices.kernel.random_numbers import draw_for_run
 from qlease.devices.kernel.routes import fail_attempt, free_attempt
 from qlease.devices.kernel.slot_loans import change_free_slots
 from qlease.devices.kernel.tables import (
@@ -226,7 +227,7 @@ def _swap_halves(tables: Tables, index: int, position: int) -> None:
     swapped_ns = compute_swapped_ns(tables, index, position)
     _release_halves(tables, index, position, swapped_ns)
     if (
-        draw_uniform(tables) >= get_processor(tables, index, position).swap_probability
+        draw_for_run(tables, tables.attempts[index].run) >= get_processor(tables, index, position).swap_probability
         and not tables.attempts[index].outcome
     ):
         fail_attempt(tables, index, _SWAP_FAILURE, swapped_ns)

@@ -11,10 +11,10 @@ import numpy as np
 from qlease.devices.kernel import tables as kinds
 from qlease.devices.kernel.dataflow import APPLIES_FRAME
 from qlease.devices.kernel.frames import add_frame_source, follow_frame_edges
-from qlease.devices.kernel.generation import draw_uniform
 from qlease.devices.kernel.heap import free_node, is_obsolete, pop_task
 from qlease.devices.kernel.jit import jit, jit_entry_point
 from qlease.devices.kernel.joins import OPERATION_SPACE, ROW_SPACE, find_join, remove_join
+from qlease.devices.kernel.random_numbers import draw_uniform
 from qlease.devices.kernel.space import has_headroom
 from qlease.devices.kernel.tables import Record, Records, Tables
 from qlease.model.frame import FIRST_X, FIRST_Z, SECOND_X, SECOND_Z

@@ -11,6 +11,7 @@ from qlease.devices.kernel.events import schedule_event
 from qlease.devices.kernel.heap import delete_obsolete_roots, merge_heaps, remove_root
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.loans import announce_period, charge_generation, compute_earliest_start_ns, skip_lent_attempt
+from qlease.devices.kernel.random_numbers import draw_for_run
 from qlease.devices.kernel.slot_loans import compute_slot_start_ns, has_slots_for_birth
 from qlease.devices.kernel.tables import BIRTH, BORN, HERALD, NEVER_NS, ORDERED, Record, Tables
 from qlease.protocol.report_codec import PENDING_INPUT, RowKind
@@ -20,13 +21,6 @@ _HERALD_KIND: Final = RowKind.HERALD
 _LOST_HERALD_KIND: Final = RowKind.LOST_HERALD
 # The version of a herald that brings back a credit without a pair.
 _NO_PAIR: Final = -1
-
-
-@jit
-def draw_uniform(tables: Tables) -> float:
-    counters = tables.counters[0]
-    counters.random_index += 1
-    return float(tables.randoms[counters.random_index - 1])
 
 
 @jit
@@ -101,7 +95,7 @@ def _herald_pair(tables: Tables, index: int, attempt_index: int, position: int) 
     if counters.commit_ns >= 0:
         hop.sequence = (index + 1) * POOL_SEQUENCE_COUNT + generator.herald_count
     generator.herald_count += 1
-    is_lost = draw_uniform(tables) < generator.loss_probability
+    is_lost = draw_for_run(tables, attempt.run) < generator.loss_probability
     row = append_herald(tables, attempt, _LOST_HERALD_KIND if is_lost else _HERALD_KIND, 2 * position + 1)
     row.link, row.sequence, row.requested_ns = index, hop.sequence, hop.start_ns + counters.pause_ns
     row.value = PENDING_INPUT if attempt.round_count else 0
@@ -157,7 +151,10 @@ def _start_generation(tables: Tables, index: int) -> None:
     generator = tables.generators[index]
     arrival_ns = tables.credits[index, generator.first_credit % tables.credits.shape[1]]
     generator.start_ns = compute_earliest_start_ns(tables, index, max(arrival_ns, generator.birth_ns))
-    failure_count = math.log(1 - draw_uniform(tables)) / generator.log_failure
+    # Any request may get this pair, and the most urgent one is the likeliest to.
+    request = tables.links[index].booked_requests or tables.links[index].one_hop_requests
+    run = tables.attempts[tables.nodes[request].owner].run if request else 0
+    failure_count = math.log(1 - draw_for_run(tables, run)) / generator.log_failure
     duration_ns = int(min(math.floor(failure_count + 1) * float(generator.period_ns), float(NEVER_NS >> 2)))
     generator.end_ns = generator.start_ns + duration_ns
     if generator.end_ns - generator.period_ns >= tables.counters[0].now_ns:

@@ -7,10 +7,10 @@ cycle. `try-release` aborts and backs off. After its longest backoff it does as 
 from typing import Final
 
 from qlease.devices.kernel.events import schedule_event
-from qlease.devices.kernel.generation import draw_uniform
 from qlease.devices.kernel.heap import delete_root, insert_node, is_obsolete
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.links import add_waiter, find_first_waiter
+from qlease.devices.kernel.random_numbers import draw_for_run
 from qlease.devices.kernel.routes import book_link, count_claimed_slots, fail_attempt, schedule_orders, serve_queue
 from qlease.devices.kernel.tables import CLAIM_STOP, NEVER_NS, WOUND_WAIT, Record, Tables
 from qlease.protocol.reports import ATTEMPT_COUNT, Outcome
@@ -30,7 +30,7 @@ def begin_claim(tables: Tables, index: int) -> None:
     delay_ns = tables.hops[index, attempt.hop_count].offset_ns
     if not _should_wait(tables, index):
         generation_ns = tables.links[tables.hops[index, 0].link].generation_ns
-        delay_ns += int(draw_uniform(tables) * (attempt.key % ATTEMPT_COUNT) * generation_ns)
+        delay_ns += int(draw_for_run(tables, attempt.run) * (attempt.key % ATTEMPT_COUNT) * generation_ns)
     attempt.is_claiming = 1
     schedule_event(tables, counters.now_ns + delay_ns, CLAIM_STOP, index, 0)
 

@@ -19,7 +19,7 @@ from qlease.model.steps import Steps, process_slices, run_steps
 from qlease.model.swapping import Swapping, choose_generation_step, choose_swapping
 from qlease.model.testbed import Testbed
 from qlease.model.timing import compute_max_age_ns
-from qlease.protocol.reports import RunPlan
+from qlease.protocol.reports import RandomStreams, RunPlan
 
 # The ledger computes a fidelity in another order, so its last digits may differ from the kernel's.
 _FIDELITY_MARGIN = 1e-12
@@ -48,6 +48,7 @@ class RunTables(NamedTuple):
     frame_edges: Records = _NO_FRAME[1]
     max_age_ns: int | None = None
     has_barriers: bool = False
+    streams: RandomStreams | None = None
 
 
 def load_plan(testbed: Testbed, settings: Settings, plan: RunPlan) -> RunTables:
@@ -67,7 +68,7 @@ def load_plan_in_steps(testbed: Testbed, settings: Settings, plan: RunPlan) -> S
     header = (plan.operation_count, plan.executions, plan.execution_path_ns, graph.defers_corrections, swapping)
     max_age_ns = compute_max_age_ns(testbed, plan.lifetime_ns)
     arrays = (graph.rows, graph.edges, routes, stops, joined.reshape(-1, 2), nodes, edges)
-    return RunTables(*header, *arrays, max_age_ns, plan.has_barriers)
+    return RunTables(*header, *arrays, max_age_ns, plan.has_barriers, plan.streams)
 
 
 def _load_frame(plan: RunPlan, graph: RunGraph, inputs: list[Records]) -> Steps[tuple[Records, Records]]:

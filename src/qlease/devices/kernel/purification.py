@@ -8,9 +8,10 @@ from typing import Final
 
 from qlease.devices.kernel.events import schedule_event
 from qlease.devices.kernel.fidelity import decay_state, get_input, get_state, purify_states, set_state
-from qlease.devices.kernel.generation import append_herald, draw_uniform, fault_run
+from qlease.devices.kernel.generation import append_herald, fault_run
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.links import close_order, order_pair
+from qlease.devices.kernel.random_numbers import draw_for_run
 from qlease.devices.kernel.routes import get_queue
 from qlease.devices.kernel.tables import END_ROUND, NEVER_NS, PLANNED, RELEASE_SLOTS, Record, Tables
 from qlease.model.purification import INPUT_PAIRS, MAX_PAIR_COUNT, MAX_ROUND_COUNT
@@ -63,7 +64,7 @@ def finish_round(tables: Tables, index: int, position: int, number: int) -> bool
         decay_state(get_state(measured), measured.storage_ns, coherence_ns),
     )
     is_last = output_number == (2 << attempt.round_count) - 2
-    if draw_uniform(tables) >= probability:
+    if draw_for_run(tables, attempt.run) >= probability:
         _discard_inputs(tables, index, position, number)
         is_last = False
     else:

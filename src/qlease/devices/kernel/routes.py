@@ -51,7 +51,8 @@ def get_route(tables: Tables, attempt: Record, offset: int) -> Record:
     row = tables.rows[run.first_row + attempt.first_row]
     if row.route_count > 1:
         # The multiplier spreads any regular pattern of operation numbers over the routes.
-        offset = ((int(attempt.key >> ATTEMPT_BITS) * 0x9E3779B1 >> 16) + offset) % row.route_count
+        number = int(attempt.key >> ATTEMPT_BITS) % int(run.group_operation_count)
+        offset = ((number * 0x9E3779B1 >> 16) + offset) % row.route_count
     return tables.routes[run.first_route + row.first_route + offset]
 
 

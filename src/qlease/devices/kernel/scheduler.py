@@ -9,11 +9,12 @@ from qlease.devices.kernel import scheduling
 from qlease.devices.kernel.hardware import MAX_DURATION_NS, configure_links
 from qlease.devices.kernel.loading import RunTables, convert_swapping
 from qlease.devices.kernel.memory import RECORDS_PER_STEP, KernelMemory
+from qlease.devices.kernel.random_numbers import compute_stream_state
 from qlease.devices.kernel.tables import NEVER_NS, Records
 from qlease.model.settings import Settings
 from qlease.model.steps import Steps, process_slices, run_steps
 from qlease.model.testbed import Testbed
-from qlease.protocol.reports import ATTEMPT_BITS, SPARE_KEY, Lease
+from qlease.protocol.reports import ATTEMPT_BITS, SPARE_KEY, Lease, RandomStreams
 
 # One event can send a bit to many operations. The output stops growing here, so sending it takes a few milliseconds.
 _MAX_GROWING_STEP_COUNT: Final = 4096
@@ -56,6 +57,7 @@ class Scheduler:
         configure_links(self._memory.tables, testbed, settings)
         # By run, the links with a pool for it.
         self._pool_links: dict[int, Records] = {}
+        self._streams: dict[int, RandomStreams] = {}
         self._indices: dict[int, int] = {}
         self._next_ns = NEVER_NS
         # The sum of the pauses, which every time of the last `advance` includes. A record's field is slow to read.
@@ -83,6 +85,7 @@ class Scheduler:
     def load_run(self, tables: RunTables, number: int, get_time_ns: Callable[[], int]) -> Steps[int]:
         """Like `start_run`, but no operation starts before `set_lease`. Each step uses the present `get_time_ns()`."""
         memory = self._memory
+        group_size = tables.streams.group_size if tables.streams else 1 if tables.has_barriers else tables.executions
         self._indices[number] = run = memory.create_run(
             number=number,
             operation_count=tables.operation_count,
@@ -90,6 +93,7 @@ class Scheduler:
             execution_path_ns=tables.execution_path_ns,
             defers_corrections=tables.defers_corrections,
             has_barriers=tables.has_barriers,
+            group_operation_count=group_size * tables.operation_count,
             **convert_swapping(tables.swapping),
             max_age_ns=int(self._counters["max_age_ns"])
             if tables.max_age_ns is None
@@ -97,6 +101,8 @@ class Scheduler:
             row_count=len(tables.rows),
             frame_node_count=len(tables.frame_nodes),
         )
+        if tables.streams is not None:
+            self._streams[run] = tables.streams
         for field, array_name, content in (
             ("first_row", "rows", tables.rows),
             ("first_edge", "edges", tables.edges),
@@ -130,6 +136,8 @@ class Scheduler:
         run, time_ns = self._indices[lease.run], self._convert_input_time(time_ns)
         if run in self._pool_links:
             self._empty_pools_at_barrier(run, lease.rank_limit, time_ns)
+        if run in self._streams:
+            self._start_stream_at_barrier(run, lease.rank_limit)
         scheduling.extend_lease(self._memory.tables, run, lease.rank_limit, lease.delay_allowance_ns, time_ns)
         self._update_next_event()
 
@@ -141,6 +149,7 @@ class Scheduler:
             self._memory.provide_headroom()
         if run in self._pool_links:
             self._change_pools(run, self._pool_links.pop(run), -1, 0)
+        self._streams.pop(run, None)
         self._memory.free_run(run)
         self._update_next_event()
 
@@ -205,6 +214,13 @@ class Scheduler:
 
     def _pause_kernel(self, duration_ns: int) -> None:
         self._counters["pause_ns"] = self.pause_ns = self.pause_ns + duration_ns
+
+    def _start_stream_at_barrier(self, run: int, rank_limit: int) -> None:
+        runs = self._memory.tables.runs
+        streams, size = self._streams[run], int(runs["group_operation_count"][run])
+        if (group := (rank_limit - 1) // size) > (int(runs["rank_limit"][run]) - 1) // size:
+            state = compute_stream_state(streams, group * streams.group_size)
+            runs["first_random_state"][run], runs["second_random_state"][run] = state
 
     def _empty_pools_at_barrier(self, run: int, rank_limit: int, time_ns: int) -> None:
         """Let each execution start without spares, as the first does. Older pairs would make it noisier."""

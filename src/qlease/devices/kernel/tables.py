@@ -99,11 +99,13 @@ STOP: Final = _define_record(int32="processor link", float64="werner_parameter")
 # The `first_` fields are the offsets of the run's segments in the arrays that all runs share.
 # Unless `coherence_ns` is 0, the kernel follows the states of its pairs, and sums its operations' fidelities.
 # Its attempts take only spares that were born after `pool_start_ns`, the time of its last barrier.
+# After each `group_operation_count` operations it starts like a new program.
+# Its random states are 0 unless it has a stream of its own.
 RUN: Final = _define_record(
     "number version operation_count executions execution_path_ns rank_limit allowance_ns defers_corrections "
     "tracking_worker first_row first_edge first_route first_stop first_frame_node first_frame_edge frame_node_count "
     "is_sequential cutoff_ns max_age_ns row_count route_count unleased open_paths attempt_count join_count "
-    "busy_until_ns is_faulted has_barriers pool_start_ns",
+    "busy_until_ns is_faulted has_barriers pool_start_ns group_operation_count first_random_state second_random_state",
     float64="coherence_ns min_fidelity fidelity_sum",
 )
 

@@ -136,10 +136,9 @@ class LedgerQueries:
                 program.count_heralded_pairs(),
                 1000 * (state.record.time_us - program.waiting_since_us) if state.is_deferred(program) else 0,
                 program.progress.compute_remaining_path_fraction() if program.compiled.demand.deadline_s else 0.0,
-                program.compiled.executions * program.progress.get_path_ns(0)
-                if program.compiled.demand.deadline_s
-                else 0,
+                program.executions.count * program.progress.get_path_ns(0) if program.compiled.demand.deadline_s else 0,
                 record.run in busy_runs,
+                program.executions.added_count * program.progress.operation_count,
             )
             for program in state.programs.values()
             if (record := program.record).finished_us is None
@@ -265,6 +264,7 @@ class LedgerQueries:
             demand.deadline_s or 0.0,
             record.submitted_us,
             self._list_added_processors(program),
+            program.executions.build_changes(),
         )
 
     def _list_added_processors(self, program: Program) -> tuple[ProcessorSpec, ...]:

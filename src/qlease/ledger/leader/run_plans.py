@@ -47,12 +47,12 @@ def _compute_deadline_lead_ns(program: Program, log_time_ns: int, testbed: Testb
     least_ns, most_ns = map(testbed.scale, DEADLINE_LEAD_RANGE_NS)
     deadline_ns, elapsed_ns = round(demand.deadline_s * 1e9), log_time_ns - 1000 * record.submitted_us
     path_fraction = progress.compute_remaining_path_fraction(record.progress.committed_count)
-    done_share = min(record.progress.committed_count / demand.operation_count, 1 - path_fraction)
+    done_share = min(record.progress.committed_count / progress.total_count, 1 - path_fraction)
     # This lease applies until the next renewal.
     renewal_ns = elapsed_ns + testbed.scale_host_duration(_MAX_RENEWAL_NS)
     if renewal_ns < (SCHEDULE_START_SHARE + SCHEDULE_DURATION_SHARE * done_share) * deadline_ns:
         return 0
-    slack_ns = deadline_ns - elapsed_ns - round(path_fraction * program.compiled.executions * progress.get_path_ns(0))
+    slack_ns = deadline_ns - elapsed_ns - round(path_fraction * program.executions.count * progress.get_path_ns(0))
     return max(least_ns, min(most_ns - slack_ns, most_ns))
 
 
@@ -123,7 +123,7 @@ class PlanBuilder:
             record.program_id,
             record.epoch,
             compiled.circuit.operation_count,
-            compiled.executions,
+            program.executions.count,
             program.progress.get_path_ns(0),
             [(first, second) for first, second, _ in compiled.demand.edges],
             record.placement,
@@ -139,5 +139,6 @@ class PlanBuilder:
             pair_noise=compiled.demand.pair_noise,
             lifetime_ns=min(program.history.testbed.lifetime_ns, _MAX_LIFETIME_NS),
             has_deadline=compiled.demand.deadline_s is not None,
-            has_barriers=compiled.demand.barrier_ns > 0 and self._state.layout.protocol_version >= RELEASE_0_8_VERSION,
+            has_barriers=program.executions.has_barriers and self._state.layout.protocol_version >= RELEASE_0_8_VERSION,
+            streams=program.executions.build_streams() if is_controller else None,
         )

@@ -27,10 +27,19 @@ class CommitTable:
             self._size = self._applied_size = COMMIT_ROW.itemsize * record.committed_count
             return
         # A decoded record points into its snapshot, which has no rows of a program that has stopped executing.
-        self.states, self._size, self._applied_size = _allocate_column(total_count, np.int64), 0, 0
-        self._bytes = _allocate_column(total_count * COMMIT_ROW.itemsize, np.uint8).data
+        self._allocate_columns(total_count)
         self.append_rows(record.commits)
         self.share_columns(record)
+
+    def grow(self, total_count: int) -> None:
+        """Copy the rows to larger columns. A snapshot that is being written keeps the old ones."""
+        rows = self._bytes[: self._size]
+        self._allocate_columns(total_count)
+        self.append_rows(rows)
+
+    def _allocate_columns(self, total_count: int) -> None:
+        self.states, self._size, self._applied_size = _allocate_column(total_count, np.int64), 0, 0
+        self._bytes = _allocate_column(total_count * COMMIT_ROW.itemsize, np.uint8).data
 
     def add_commits(self, rows: memoryview, numbers: Table, states: Table) -> None:
         """`numbers` and `states` are the columns of `rows`."""

@@ -150,6 +150,8 @@ class StateMirror:
             program.record = change.record
             if not change.total_count:
                 program.commits = None
+            elif program.commits is not None and change.total_count > len(program.commits.states):
+                program.commits.grow(change.total_count)
             for index, offset, size in change.suffixes:
                 rows = blocks[index][starts[index] : starts[index] + size]
                 starts[index] += size

@@ -196,7 +196,8 @@ class History:
         results[0], results[8] = rows["number"], rows["frame"]
         results[1] = np.frombuffer(self._record.progress.states, np.int64)[results[0]] >> FINISH_TIME_SHIFT
         results[7] = 1000 * results[1] - rows["executed_ns"]
-        operations = results[0] % circuit.operation_count if self._program.executions > 1 else results[0]
+        has_repetitions = len(self._record.progress.states) > 8 * circuit.operation_count
+        operations = results[0] % circuit.operation_count if has_repetitions else results[0]
         results[2] = np.frombuffer(circuit.gates, dtype=np.uint8)[operations]
         columns = (circuit.first_qubits, circuit.second_qubits, circuit.clbits, circuit.condition_indices)
         for index, column in enumerate(columns, start=3):

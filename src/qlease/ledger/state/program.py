@@ -8,6 +8,7 @@ import msgspec
 
 from qlease.ledger.memory import estimate_program_bytes
 from qlease.ledger.state.attempts import AttemptTable, RemovedPairs
+from qlease.ledger.state.executions import Executions
 from qlease.ledger.state.history import History
 from qlease.ledger.state.pooling import PoolLedger
 from qlease.ledger.state.progress import Progress
@@ -47,12 +48,13 @@ class Program:
         self.record = record
         self.packed = blobs.get_pieces(record.program_id, record.blobs[PROGRAM_BLOB].blob)
         self.compiled = compiled = blobs.load_tables(record.program_id, self.packed.blob)
-        self.memory_bytes = estimate_program_bytes(self.packed, compiled.demand.operation_count)
         self._layout = layout
         self._testbed = testbed
         self._attempts = attempts
         self.controller = layout.controller
-        self.progress = Progress(record.progress, compiled)
+        self.executions = Executions(record, compiled)
+        self.progress = Progress(record.progress, compiled, self.executions.count)
+        self.memory_bytes = estimate_program_bytes(self.packed, self.progress.total_count)
         self.pool = PoolLedger(record.pool, attempts, testbed, layout) if layout.settings.is_pooling else None
         self.history = History(record, compiled, testbed, program_store)
         self.workers: list[int] = []
@@ -134,7 +136,7 @@ class Program:
         record, progress = self.record, self.progress
         window = max(window // compute_lease_divisor(len(progress.successor_steps), progress.operation_count), 1)
         committed_count, max_limit = record.progress.committed_count, progress.total_count
-        if self.compiled.demand.barrier_ns:
+        if self.executions.has_barriers:
             # No later execution was leased, so the commits complete one execution after another.
             max_limit = min((committed_count // progress.operation_count + 1) * progress.operation_count, max_limit)
         limit = min(committed_count + window, max_limit)
@@ -145,6 +147,13 @@ class Program:
         record.rank_limit = limit
         return True
 
+    def add_executions(self, now_us: int) -> bool:
+        """Return whether the program needs another run, although every operation so far has committed."""
+        if has_grown := self.executions.add_executions(now_us):
+            self.progress.grow(self.executions.count)
+            self.memory_bytes = estimate_program_bytes(self.packed, self.progress.total_count)
+        return has_grown
+
     def end_run(self, now_us: int, keeps_results: bool = False) -> None:
         """Revoke the leases. Whatever is not committed is void.
 
@@ -153,6 +162,7 @@ class Program:
         record = self.record
         assert record.run is not None
         run = record.runs[record.run]
+        self.executions.record_interruption(has_results=record.progress_us > run.started_us)
         run.revoked_us, run.rank_limit = now_us, record.rank_limit
         if record.history.unconfirmed_count is None:
             run.finalized_us = now_us
@@ -246,6 +256,8 @@ class Program:
     def build_status(self, include_counts: bool = True) -> ProgramStatus:
         record, program, points = self.record, self.compiled, self.compiled.circuit.points
         outputs = {name: item.blob.section_sizes[0] for name, item in record.blobs.items() if name != PROGRAM_BLOB}
+        executions, demand = self.executions, program.demand
+        source_count, source_remote_count = demand.source_operation_count, demand.source_remote_operation_count
         shots, sampling_note = record.reduction or (program.shots, program.sampling_note)
         status = ProgramStatus(
             id=record.program_id,
@@ -259,9 +271,11 @@ class Program:
             operations_finished_at=_convert_to_seconds(record.operations_finished_us),
             finished_at=_convert_to_seconds(record.finished_us),
             deadline_s=program.demand.deadline_s,
-            executions=program.executions,
-            operation_count=program.demand.operation_count,
-            remote_operation_count=program.demand.remote_operation_count,
+            executions=executions.count,
+            added_executions=executions.added_count or msgspec.UNSET,
+            repeated_executions=executions.repeats or msgspec.UNSET,
+            operation_count=executions.scale_total(demand.operation_count),
+            remote_operation_count=executions.scale_total(demand.remote_operation_count),
             acknowledged_operation_count=record.progress.committed_count,
             acknowledged_remote_operation_count=record.remote_count,
             rollback_count=record.rollback_count,
@@ -272,8 +286,8 @@ class Program:
             shots=shots,
             sampling_note=sampling_note,
             exhausted_shot_count=record.exhausted_shot_count,
-            source_operation_count=program.demand.source_operation_count,
-            source_remote_operation_count=program.demand.source_remote_operation_count,
+            source_operation_count=source_count and executions.scale_total(source_count),
+            source_remote_operation_count=source_remote_count and executions.scale_total(source_remote_count),
             physical_time_s=self._compute_physical_time_s(),
             counts=None,
             outputs=outputs or None,
@@ -289,7 +303,7 @@ class Program:
         """Every remote operation counts, unless the sampler has committed the value of those that the shots ran."""
         if self.record.fidelity is not None:
             return self.record.fidelity
-        return float(compute_exp(self.history.compute_log_fidelity() / self.compiled.executions))
+        return float(compute_exp(self.history.compute_log_fidelity() / self.executions.count))
 
     def _compute_physical_time_s(self) -> float | None:
         """A replica that had a migrated program in a snapshot lacks its first times, so no replica reports them."""

@@ -146,7 +146,8 @@ class ProgramRegistry:
         )
 
     def store_outputs(self, program: Program, command: ledger_api.CommitCounts) -> None:
-        program.record.counts, program.record.reduction = command.counts, command.reduction
+        program.record.counts = command.counts
+        program.record.reduction = command.reduction or program.record.reduction
         program.record.fidelity = command.fidelity
         program.record.exhausted_shot_count = command.exhausted_shot_count
         uploads = {blob: self._blobs.finish_upload(command.program_id, blob) for blob in {*command.outputs.values()}}

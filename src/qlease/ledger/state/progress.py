@@ -32,11 +32,11 @@ def encode_states(finish_times_us: Table, is_remote: Mask, by_products: Table) -
 class Progress:
     """A view of a `ProgressRecord`, to whose `commits` the shard's join adds."""
 
-    def __init__(self, record: ProgressRecord, program: CompiledProgram) -> None:
+    def __init__(self, record: ProgressRecord, program: CompiledProgram, execution_count: int) -> None:
         self._record = record
         self.graph = program.graph
         self.operation_count = program.circuit.operation_count
-        self.total_count = self.operation_count * program.executions
+        self.total_count = self.operation_count * execution_count
         self.successor_starts = view_int32(program.graph.successor_starts)
         self.successor_steps = view_int32(program.graph.successor_steps)
         self.commits = CommitTable(record, self.total_count)
@@ -48,6 +48,13 @@ class Progress:
         """`ProgramGraph.predecessor_starts` and `ProgramGraph.predecessor_steps`."""
         graph = add_predecessors(self.graph)
         return view_int32(graph.predecessor_starts), view_int32(graph.predecessor_steps)
+
+    def grow(self, execution_count: int) -> None:
+        """Add executions. The program must have no run."""
+        self.total_count = self.operation_count * execution_count
+        self.commits.grow(self.total_count)
+        self.commits.share_columns(self._record)
+        self.states = self.commits.states
 
     def pack_commits(self) -> bytes:
         """Return one bit for each operation, set if it is committed, or nothing if none is."""

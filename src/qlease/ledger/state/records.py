@@ -3,6 +3,7 @@
 import msgspec
 
 from qlease.ledger.stored.blob_store import BlobRecord, StoredBlob
+from qlease.model.execution_repeats import ExecutionRepeat
 from qlease.model.program import Counts, Placement, ProgramState
 from qlease.protocol.archive import ArchivePolicy
 from qlease.protocol.ledger_api import LostProgram
@@ -116,6 +117,23 @@ class PoolRecord(msgspec.Struct, omit_defaults=True):
     reservations: dict[int, Reservation] = {}
 
 
+class ExecutionRecord(msgspec.Struct, omit_defaults=True):
+    """The state of `Executions`. `seed` is that of the program's `RandomStreams`.
+
+    `interrupted` has the first execution of each interrupted group that has no entry in `repeats`.
+    `interruption_count` has the rollbacks of repeats, except those that follow another without a result between them.
+    `shot_correlation` is the highest of any `PlaceProgram`. `has_barriers` adds those to a program that had none.
+    """
+
+    seed: int = 0
+    added_count: int = 0
+    interrupted: list[int] = []
+    interruption_count: int = 0
+    repeats: list[ExecutionRepeat] = []
+    shot_correlation: float = 0.0
+    has_barriers: bool = False
+
+
 class LiveProgramRecord(msgspec.Struct):
     """A program in memory. `run` is its present run. `initial_commits` has a bit for each operation that was committed
     before that run, and is empty if none was.
@@ -165,6 +183,8 @@ class LiveProgramRecord(msgspec.Struct):
     has_finished_row: bool | msgspec.UnsetType = msgspec.UNSET
     # The runs that a fault or a timeout has ended since the last result. It needs `RELEASE_0_8_VERSION`.
     failed_run_count: int | msgspec.UnsetType = msgspec.UNSET
+    # It needs `RELEASE_0_8_VERSION`, and only a program that may get further executions has it.
+    executions: ExecutionRecord | msgspec.UnsetType = msgspec.UNSET
 
 
 class WorkerRecord(msgspec.Struct, array_like=True):

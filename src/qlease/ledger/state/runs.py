@@ -3,7 +3,8 @@
 A run is one epoch of a program: a lease that is bound to the incarnations of its workers. It starts when the program
 is placed and all of those workers are present. It ends when its last operation commits, or by a rollback, which starts
 the next run from the committed results. A rollback follows a reported fault, a worker's new incarnation, a new
-placement, or a timeout that the periodic sweep finds. The sweep also extends the leases of the other runs.
+placement, or a timeout that the periodic sweep finds. The sweep also extends the leases of the other runs. Executions
+that are added after the last operation get a run of their own.
 
 From protocol version 10 on, lag ends only the runs that P5 needs to end: those with an overdue pair, and those whose
 controller may have an overdue herald that the shard lacks. Whatever the sweeps' timeouts, each join first expires the
@@ -186,6 +187,8 @@ class RunController:
             if command.placement != record.placement:
                 self._count_rollback(program, "move")
                 self._end_run(program)
+                if command.placement is not None and command.shot_correlation is not msgspec.UNSET:
+                    program.executions.raise_correlation(command.shot_correlation)
                 program.set_placement(command.placement, self._record.time_us)
                 self._start_run(program)
 
@@ -252,6 +255,8 @@ class RunController:
             self._record.run_count += 1
             if self._layout.device_version > program.record.testbed_version:
                 program.record.resumed_testbed_version = self._layout.device_version
+            if self._is_release_0_8:
+                program.executions.choose_seed(run, self.get_incarnation(program.workers[0]))
             self._joiner.add_run(run, program)
             program.start_run(run, self._record.time_us, self._compute_window(program, self._count_user_runs()))
         if program.is_executing:
@@ -335,6 +340,9 @@ class RunController:
         record.progress_us, record.stall_count, record.failed_run_count = now_us, 0, msgspec.UNSET
         if record.progress.committed_count == program.progress.total_count:
             self._end_run(program)
+            if program.add_executions(now_us):
+                self._start_run(program)
+                return
             record.operations_finished_us = now_us
             self._record.revision += 1
             if not program.compiled.shots:

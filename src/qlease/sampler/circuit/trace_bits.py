@@ -70,7 +70,7 @@ class FidelityMean:
 
 def compute_execution_mean(job: SamplingJob) -> float | None:
     """Return the executions' mean product of fidelities, or None where it equals the ledger's geometric mean."""
-    if job.executions == 1 or not job.fidelities:
+    if (job.executions == 1 and not job.has_repeats) or not job.fidelities:
         return None
     products = np.ones(job.executions)
     executions = view_int32(job.operation_numbers) // job.circuit.operation_count

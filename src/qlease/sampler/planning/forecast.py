@@ -17,6 +17,9 @@ from qlease.sampler.circuit.operations import Integers
 
 # The placement is unknown, and some routes have several hops.
 _MEAN_HOP_COUNT = 1.5
+# Of executions that overlap, the first two are forecast, and further ones within both of these limits.
+_MAX_EXECUTION_COUNT = 16
+_MAX_OPERATION_COUNT = 1 << 15
 
 
 def forecast_job(program: CompiledProgram, testbed: Testbed) -> SamplingJob:
@@ -47,11 +50,10 @@ def forecast_job(program: CompiledProgram, testbed: Testbed) -> SamplingJob:
         # Any processor may be chosen, and relaxation decides which methods apply.
         specs = (max(specs, key=lambda spec: spec.noise),) * len(specs)
     durations_ns = _list_durations_ns(program, testbed, processors.tolist(), round(generation_ns + relay_ns))
-    is_repeated = program.executions > 1 or (circuit.points is not None and circuit.points.count > 1)
-    is_repeated &= not demand.barrier_ns
+    overlap_count = 1 if demand.barrier_ns else program.executions * (circuit.points.count if circuit.points else 1)
     return msgspec.structs.replace(
         job,
-        executed_times_ns=_compute_end_times_ns(program.graph, durations_ns, is_repeated).tobytes(),
+        executed_times_ns=_compute_end_times_ns(program.graph, durations_ns, overlap_count).tobytes(),
         processors=processors[operation_parts].tobytes(),
         processor_specs=specs,
         is_relaxation_exact=not program.is_twirling_allowed,
@@ -79,20 +81,23 @@ def _list_durations_ns(program: CompiledProgram, testbed: Testbed, processors: l
     return durations_ns
 
 
-def _compute_end_times_ns(graph: ProgramGraph, durations_ns: Integers, is_repeated: bool) -> Integers:
-    """Return when each operation of one execution ends, if it starts as soon as its predecessors have ended.
+def _compute_end_times_ns(graph: ProgramGraph, durations_ns: Integers, execution_count: int) -> Integers:
+    """Return when each operation ends on average, if it starts as soon as its predecessors have ended.
 
-    If `is_repeated`, that is the second execution, in which each qubit starts when it has finished the first.
+    Each qubit starts the next of `execution_count` executions when it has finished one, so their waits differ. The last
+    one that is forecast stands for the rest.
     """
     count = len(durations_ns)
+    forecast_count = min(execution_count, _MAX_EXECUTION_COUNT, max(_MAX_OPERATION_COUNT // max(count, 1), 2))
     sources = np.repeat(np.arange(count), np.diff(view_int32(graph.successor_starts)))
-    targets = sources + view_int32(graph.successor_steps)
-    if is_repeated:
-        sources, targets = (np.concatenate([indices, indices + count]) for indices in (sources, targets))
-        durations_ns = np.tile(durations_ns, 2)
-    sources, targets = sources[is_inside := targets < len(durations_ns)], targets[is_inside]
-    end_times_ns: list[int] = durations_ns.tolist()
-    for source, target, duration_ns in zip(sources.data, targets.data, durations_ns[targets].data, strict=True):
+    targets, offsets = sources + view_int32(graph.successor_steps), count * np.arange(forecast_count)[:, None]
+    sources, targets = (sources + offsets).ravel(), (targets + offsets).ravel()
+    all_durations_ns = np.tile(durations_ns, forecast_count)
+    sources, targets = sources[is_inside := targets < len(all_durations_ns)], targets[is_inside]
+    end_times_ns: list[int] = all_durations_ns.tolist()
+    for source, target, duration_ns in zip(sources.data, targets.data, all_durations_ns[targets].data, strict=True):
         end_times_ns[target] = max(end_times_ns[target], end_times_ns[source] + duration_ns)
-    last_times_ns = np.array(end_times_ns[-count:], dtype=np.int64)
-    return last_times_ns - int((last_times_ns - durations_ns[:count]).min(initial=max(end_times_ns, default=0)))
+    times_ns = np.array(end_times_ns, dtype=np.int64).reshape(forecast_count, count)
+    weights = np.append(np.ones(forecast_count - 1), execution_count - forecast_count + 1) / execution_count
+    mean_times_ns = times_ns[0] + (weights[:, None] * (times_ns - times_ns[0])).sum(axis=0).astype(np.int64)
+    return np.asarray(mean_times_ns - (mean_times_ns - durations_ns).min(initial=mean_times_ns.max(initial=0)))

@@ -44,6 +44,8 @@ _MIN_LONG_BUDGET_SHOTS = 2
 # If twirling is allowed, exact relaxation is not planned for a component, which takes trial runs, unless the budget has
 # this much for each operation of a shot, counting at most `DEFAULT_SHOTS`.
 _MIN_EXACT_OPERATION_S = 1e-7
+# The time to format and to store one distinct key of the counts.
+_KEY_S = 5e-7
 
 
 class SamplingPlan(msgspec.Struct, frozen=True):
@@ -65,10 +67,14 @@ class SamplingPlan(msgspec.Struct, frozen=True):
 
 def compute_counts_bytes(circuit: Circuit, shots: int) -> int:
     """Return the size of the counts if as many keys occur as can."""
+    key_size = sum(size + 1 for _, size in circuit.registers)
+    return min(shots, _count_possible_keys(circuit)) * (key_size + 8)
+
+
+def _count_possible_keys(circuit: Circuit) -> int:
     heralds = view_int32(circuit.noise.herald_clbits)
     random_bit_count = circuit.gates.count(Gate.MEASURE) + int(np.count_nonzero(heralds >= 0))
-    clbit_count = sum(size for _, size in circuit.registers)
-    return min(shots, 1 << min(64, random_bit_count, clbit_count)) * (clbit_count + len(circuit.registers) + 8)
+    return 1 << min(64, random_bit_count, sum(size for _, size in circuit.registers))
 
 
 def compute_parity_bytes(circuit: Circuit, shots: int) -> int:
@@ -109,6 +115,7 @@ class CostEstimator:
                 min(circuit.operation_count * (1 + 5 * has_qubit_noise) + circuit.noise.site_count, MAX_EXPORTED_SIZE)
                 * 6e-6
             )
+        self._max_key_count = min(_count_possible_keys(circuit), MAX_COUNTS_BYTES // compute_counts_bytes(circuit, 1))
         bit_count = circuit.clbit_count + (len(circuit.detectors.clbits) + len(circuit.observables.clbits)) // 4
         self._shot_s = 1e-7 + bit_count * (2e-8 if has_qubit_noise else 2e-9) + noisy_circuit.mean_error_count * 1e-7
 
@@ -141,7 +148,8 @@ class CostEstimator:
         if self._is_ensemble:
             models_s = estimate_point_s(self._noisy_circuit, shots) + shots * self._shot_s
         batches_s = math.ceil(shots / self._noisy_circuit.batch_size) * self._batch_s
-        return float(self._setup_s + batches_s + shots * self._shot_s + models_s)
+        keys_s = min(shots, self._max_key_count) * _KEY_S
+        return float(self._setup_s + batches_s + keys_s + shots * self._shot_s + models_s)
 
     def find_max_shots(self, limit: int, budget_s: float) -> int:
         """Return the most shots, up to `limit`, that fit `budget_s` and the limits on memory and output."""

@@ -17,6 +17,7 @@ from qlease.protocol.blobs import PackedBlob, pack_blob
 from qlease.protocol.ledger_api import (
     MAX_INLINE_COUNTS_BYTES,
     CommitCounts,
+    ExecutionChanges,
     ReadBlob,
     ReadResults,
     SamplingClaim,
@@ -33,6 +34,7 @@ class FetchedJob(msgspec.Struct):
     source: PackedBlob
     pages: list[msgspec.Raw]
     added_processors: tuple[ProcessorSpec, ...] = ()
+    executions: ExecutionChanges | None = None
 
 
 class SamplingOutputs(msgspec.Struct):
@@ -65,9 +67,8 @@ async def fetch_job(client: ShardCaller, replicas: Sequence[str], claim: Samplin
         if not (batch := await client.call(replicas, request, PackedBlob)).pieces:
             raise NotFoundError(f"program {claim.program_id} was closed while its sampler read it")
         pieces += batch.pieces
-    return msgspec.msgpack.encode(
-        FetchedJob(claim.program_id, PackedBlob(claim.source.blob, pieces), pages, claim.added_processors)
-    )
+    source = PackedBlob(claim.source.blob, pieces)
+    return msgspec.msgpack.encode(FetchedJob(claim.program_id, source, pages, claim.added_processors, claim.executions))
 
 
 def encode_outputs(

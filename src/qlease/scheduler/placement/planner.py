@@ -115,13 +115,16 @@ def _plan_in_network(
     )
     try:
         plan = yield from _search_placements(policy, request, demand)
-        if _has_unexpected_hops(plan) and (load.utilization.any() or (free != network.available_qubits).any()):
-            raise ProgramRefusedError("no free processors are neighbors on every edge of the program")
-        return plan
+        if not _has_unexpected_hops(plan):
+            return plan
+        if not load.utilization.any():
+            if demand.pinned_processors is None and (free != network.available_qubits).any():
+                raise ProgramRefusedError("no free processors are neighbors on every edge of the program")
+            return plan
     except ProgramRefusedError:
         if demand.pinned_processors is not None or not load.utilization.any():
             raise
-    # Avoiding load may have spread the parts further apart than the pair lifetime allows.
+    # Avoiding load has taken a detour, or has spread the parts further apart than the pair lifetime allows.
     yield
     return (yield from _plan_in_network(policy, network, demand, Load(network), free, affinity_hop_counts))
 
@@ -153,8 +156,7 @@ def has_usable_routes(network: Network, demand: Demand, placement: Placement) ->
 def _has_unexpected_hops(plan: Plan) -> bool:
     """Return whether `plan` stores pairs, although its executions lack barriers because an idle testbed would not."""
     demand = plan.footprint.demand
-    is_restricted = demand.repetition_count and not demand.barrier_ns and demand.pinned_processors is None
-    return bool(is_restricted and plan.footprint.makes_bookings)
+    return bool(demand.repetition_count and not demand.barrier_ns and plan.footprint.makes_bookings)
 
 
 def _search_placements(policy: PlacementPolicy, request: PlacementRequest, demand: Demand) -> Steps[Plan]:

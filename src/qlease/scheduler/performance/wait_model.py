@@ -8,23 +8,42 @@ cause, so the correlation of those errors bounds it whatever the gates are.
 import functools
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
-from qlease.compiler.idle_routes import IdleRoutes
 from qlease.model.fidelity import compute_pair_fidelity
 from qlease.model.program import Demand
 from qlease.model.settings import Settings
 from qlease.model.slots import compute_booking_limit
-from qlease.model.testbed import LinkSpec, QubitNoise, Testbed
+from qlease.model.testbed import LinkSpec, ProgramNoise, QubitNoise, Testbed
 from qlease.model.time_units import SECOND
+from qlease.scheduler.performance.route_set import RouteSet
 
 # The gates that hold a link at once share its queue, and so do about half as many again that follow them.
 _QUEUE_FACTOR = 1.5
 
 
-def estimate_shot_correlation(demand: Demand, routes: IdleRoutes, testbed: Testbed, settings: Settings) -> float:
-    """Return a value from 0 to 1. Unless `demand` is pinned, it assumes the worst devices on the hops of `routes`."""
+class _PairDecay(NamedTuple):
+    """A program's `noise` may replace the coherence time, and the `initial_fidelity` of every link."""
+
+    coherence_ns: int
+    initial_fidelity: float | None
+
+    def get_initial_fidelity(self, link: LinkSpec) -> float:
+        return self.initial_fidelity or link.initial_fidelity
+
+
+def estimate_shot_correlation(
+    demand: Demand, routes: RouteSet, testbed: Testbed, settings: Settings, idle_error_rate: float
+) -> float:
+    """Return a value from 0 to 1. Unless `demand` is pinned, it assumes the worst devices on the hops of `routes`.
+
+    `demand` has one execution, `testbed` is the cluster's, and `idle_error_rate` is that of `sum_error_rates`.
+    """
     if not demand.edges or not testbed.links:
         return 0.0
+    noise = demand.options.noise or ProgramNoise()
+    coherence_ns = testbed.scale_coherence(noise.memory_coherence_ms or testbed.spec.memory_coherence_ms)
+    decay = _PairDecay(coherence_ns, noise.initial_fidelity)
     hop_count, links = routes.hop_count, _list_distinct_links(testbed)
     if demand.pinned_processors and routes.profiles:
         links = tuple(testbed.links[index] for profile in routes.profiles for index in profile.links)
@@ -33,12 +52,12 @@ def estimate_shot_correlation(demand: Demand, routes: IdleRoutes, testbed: Testb
     dispersion_ns = _estimate_wait_dispersion_ns(links, hop_count, testbed)
     if demand.options.cutoff_ms or demand.pair_noise:
         dispersion_ns += _estimate_retry_dispersion_ns(routes)
-    error_count = _sum_error_rates(demand, testbed) * dispersion_ns
+    error_count = idle_error_rate * dispersion_ns
     storage_correlation = _estimate_storage_correlation(
-        links, hop_count, routes.round_count, testbed, settings.is_pooling
+        links, hop_count, routes.round_count, testbed, decay, settings.is_pooling
     )
     storage_correlation *= _estimate_queue_factor(demand, routes, testbed, settings)
-    choice_correlation = max((_estimate_choice_correlation(edge, testbed) for edge in routes.edges), default=0)
+    choice_correlation = max((_estimate_choice_correlation(edge, testbed, decay) for edge in routes.edges), default=0)
     return min(error_count / (1 + error_count) + storage_correlation + choice_correlation, 1.0)
 
 
@@ -48,8 +67,8 @@ def _list_distinct_links(testbed: Testbed) -> tuple[LinkSpec, ...]:
     return tuple({link._replace(ends=(0, 0)): link for link in testbed.links}.values())
 
 
-def _sum_error_rates(demand: Demand, testbed: Testbed) -> float:
-    """Return the errors per nanosecond while every data qubit is idle."""
+def sum_error_rates(demand: Demand, testbed: Testbed) -> float:
+    """Return the errors per nanosecond while every data qubit is idle. `testbed` has the program's `noise`."""
     if not testbed.has_relaxation:
         return 0.0
     rates = [_compute_error_rate(processor.noise) for processor in testbed.processors]
@@ -81,7 +100,7 @@ def _estimate_wait_dispersion_ns(links: Sequence[LinkSpec], hop_count: int, test
     return dispersion_ns + attempt_ns * (1 / max(probability ** (hop_count - 1), 1e-12) - 1)
 
 
-def _estimate_retry_dispersion_ns(routes: IdleRoutes) -> float:
+def _estimate_retry_dispersion_ns(routes: RouteSet) -> float:
     """The number of tries is geometric, and each round succeeds with a probability of at least 1/2."""
     times_s = (item.pair_s * (1 - item.window_probability / (2 if item.round_count else 1)) for item in routes.profiles)
     return SECOND * max(times_s, default=0)
@@ -105,20 +124,20 @@ def _list_storage_times_ns(
 
 
 def _estimate_storage_correlation(
-    links: Sequence[LinkSpec], hop_count: int, round_count: int, testbed: Testbed, is_pooling: bool
+    links: Sequence[LinkSpec], hop_count: int, round_count: int, testbed: Testbed, decay: _PairDecay, is_pooling: bool
 ) -> float:
     """Return the correlation of one remote gate's pair error."""
     if not any(terms_ns := _list_storage_times_ns(links, hop_count, round_count, testbed, is_pooling)):
         return 0.0
     # Purification may leave storage as the only source of an error.
-    fidelities = [1.0 if round_count else max(link.initial_fidelity for link in links)] * hop_count
-    fidelity = compute_pair_fidelity(fidelities, sum(terms_ns), testbed.coherence_ns)
+    fidelities = [1.0 if round_count else max(map(decay.get_initial_fidelity, links))] * hop_count
+    fidelity = compute_pair_fidelity(fidelities, sum(terms_ns), decay.coherence_ns)
     # The fidelity falls by at most 3/4 per coherence time.
-    variance = sum((0.75 * term_ns / testbed.coherence_ns) ** 2 for term_ns in terms_ns)
+    variance = sum((0.75 * term_ns / decay.coherence_ns) ** 2 for term_ns in terms_ns)
     return _compute_variance_share(variance, fidelity)
 
 
-def _estimate_queue_factor(demand: Demand, routes: IdleRoutes, testbed: Testbed, settings: Settings) -> float:
+def _estimate_queue_factor(demand: Demand, routes: RouteSet, testbed: Testbed, settings: Settings) -> float:
     """Return the factor by which the program's concurrent gates raise the storage correlation of a lone one.
 
     One slow hop delays every gate in its queue, so their errors are correlated with each other too.
@@ -133,7 +152,7 @@ def _estimate_queue_factor(demand: Demand, routes: IdleRoutes, testbed: Testbed,
     return min(gate_count, _QUEUE_FACTOR * max(compute_booking_limit(testbed, index) for index in links))
 
 
-def _estimate_choice_correlation(routes: Sequence[Sequence[int]], testbed: Testbed) -> float:
+def _estimate_choice_correlation(routes: Sequence[Sequence[int]], testbed: Testbed, decay: _PairDecay) -> float:
     """Return the correlation of the pair error of a gate that may take any of `routes`."""
     if len(routes) == 1:
         return 0.0
@@ -141,8 +160,8 @@ def _estimate_choice_correlation(routes: Sequence[Sequence[int]], testbed: Testb
     for route in routes:
         links = [testbed.links[index] for index in testbed.list_route_links(route)]
         storage_ns = sum(_list_storage_times_ns(links, len(links), 0, testbed))
-        initial_fidelities = (link.initial_fidelity for link in links)
-        fidelities.append(compute_pair_fidelity(initial_fidelities, storage_ns, testbed.coherence_ns))
+        initial_fidelities = map(decay.get_initial_fidelity, links)
+        fidelities.append(compute_pair_fidelity(initial_fidelities, storage_ns, decay.coherence_ns))
     lowest, highest = min(fidelities), max(fidelities)
     return _compute_variance_share(((highest - lowest) / 2) ** 2, (highest + lowest) / 2)
 

@@ -1,14 +1,17 @@
-"""The routes that a program gets on an idle cluster."""
+"""The routes of one or more placements of a program."""
 
 import itertools
+from collections.abc import Iterable
 from typing import TYPE_CHECKING, NamedTuple
 
+from qlease.model.program import Demand, Placement
+
 if TYPE_CHECKING:
-    from qlease.scheduler.performance.route_model import Route, RouteProfile
+    from qlease.scheduler.performance.route_model import Route, RouteModel, RouteProfile
 
 
-class IdleRoutes(NamedTuple):
-    """`edges` has the distinct routes of each edge in each neighborhood. It is empty if admission would refuse."""
+class RouteSet(NamedTuple):
+    """`edges` has the distinct routes of each edge in each placement. It is empty if there is none."""
 
     edges: "tuple[tuple[Route, ...], ...]" = ()
     profiles: "tuple[RouteProfile, ...]" = ()
@@ -37,3 +40,9 @@ class IdleRoutes(NamedTuple):
             )
             for index in range(edge_count)
         ]
+
+
+def collect_routes(model: "RouteModel", demand: Demand, placements: Iterable[Placement]) -> RouteSet:
+    edges = tuple(tuple(dict.fromkeys(routes)) for placement in placements for routes in placement.routes)
+    swapping, routes = model.choose_swapping(demand), dict.fromkeys(itertools.chain(*edges))
+    return RouteSet(edges, tuple(model.get_profile(route, swapping) for route in routes))

@@ -1,0 +1,165 @@
+"""An execution that a rollback has interrupted runs again, with the same random numbers. All times are virtual."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from scipy import stats
+
+from qlease.compiler.pipeline import compile_batch
+from qlease.devices.kernel.random_numbers import compute_stream_state, draw_for_run
+from qlease.devices.kernel.scheduler import Scheduler
+from qlease.ledger.state import executions
+from qlease.model.execution_repeats import ExecutionRepeat, list_sampled_executions
+from qlease.model.program import Submission
+from qlease.model.settings import Settings
+from qlease.model.testbed import Testbed
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.reports import RandomStreams
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.audit import SimulatedAuditor
+from tests.sampler.test_schedule import (
+    CERTAIN_LINKS,
+    CONTENDED_GATES,
+    FAULTS,
+    HEADER,
+    get_times_ns,
+    repeat,
+    restart_worker,
+    sampling_jobs,
+)
+from tests.verify.harness import assert_no_violation, build_line_testbed, create_cluster
+
+__all__ = ["sampling_jobs"]
+
+CROSSING_ROUTES = (0, 3, 0, 2, 1, 3, 1, 2)
+SLOW_LINKS = {"success_probability": 0.01, "attempt_period_us": 2000}
+BELL = 'OPENQASM 3; include "stdgates.inc"; qubit[2] q; bit[2] c; x q[0]; cx q[0], q[1]; c = measure q;'
+
+
+def start_cluster(**testbed_keys):
+    cluster = create_cluster(build_line_testbed(4, t1_ms=2000.0, **testbed_keys), worker_count=4)
+    cluster.run_until(SECOND)
+    return cluster
+
+
+def run_program(cluster, program, *faults):
+    """Inject each of `faults` after another 0.3 s, and return the program's status."""
+    job = cluster.submit(program)
+    for inject_fault in faults:
+        cluster.simulator.run_for(300 * MILLISECOND)
+        inject_fault(cluster)
+    assert cluster.run_until_done(120 * SECOND)
+    assert job.status.state == "completed"
+    return job.status
+
+
+def build_chains(gate_count, partition=(1, 2) * 4, **fields):
+    source = f"{HEADER} {repeat(CONTENDED_GATES, gate_count)} c = measure q;"
+    return Submission(source, partition, pinned=True, seed=1, **{"executions": 1, "shots": 64} | fields)
+
+
+@pytest.mark.parametrize("execution_count", [1, 3])
+@pytest.mark.parametrize("fault", ["worker restart", "controller restart", "suspension"])
+def test_fault_changes_no_random_wait_of_crossing_routes(sampling_jobs, fault, execution_count):
+    submission = build_chains(60 // execution_count, CROSSING_ROUTES, executions=execution_count)
+    expected = run_program(start_cluster(), submission)
+    auditor = SimulatedAuditor(cluster := start_cluster())
+    actual = run_program(cluster, submission, FAULTS[fault])
+    assert actual.repeated_executions == (ExecutionRepeat(0, execution_count, execution_count),)
+    assert (actual.executions, actual.point_executions) == (2 * execution_count, execution_count)
+    assert actual.acknowledged_operation_count == actual.operation_count == 2 * expected.operation_count
+    assert sampling_jobs[1].executed_times_ns == sampling_jobs[0].executed_times_ns
+    assert (actual.counts, actual.estimated_fidelity) == (expected.counts, expected.estimated_fidelity)
+    assert_no_violation(auditor.audit_after_recovery())
+
+
+def test_each_point_keeps_its_waits_although_faults_hit_the_long_ones(sampling_jobs):
+    source = BELL.replace("x q[0];", "input float t; rx(t) q[0];")
+    submission = Submission(source, (1, 2), pinned=True, shots=2, seed=1, bindings={"t": (0.0, 1.0, 2.0, 3.0)})
+    statuses = []
+    for faults in ([], [FAULTS["controller restart"], restart_worker] * 2):
+        cluster = start_cluster(**SLOW_LINKS, t2_ms=20.0)
+        (program,) = compile_batch(submission, cluster.testbed)
+        statuses.append(run_program(cluster, program, *faults))
+    expected, actual = statuses
+    assert len(actual.repeated_executions) > 1
+    expected_ns, actual_ns = (get_times_ns(job).reshape(expected.executions, -1) for job in sampling_jobs)
+    assert np.diff(actual_ns).tolist() == np.diff(expected_ns).tolist()
+    assert actual.point_counts == expected.point_counts
+    sampled = [execution for point in range(4) for execution in actual.list_point_executions(point)]
+    assert len(sampled) == expected.executions
+    assert not {item.interrupted for item in actual.repeated_executions}.intersection(sampled)
+
+
+def test_repeat_of_a_repeat_takes_the_position_of_the_original():
+    repeats = [ExecutionRepeat(0, 3, 1), ExecutionRepeat(1, 4, 1), ExecutionRepeat(3, 6, 1)]
+    assert list_sampled_executions(7, repeats) == [6, 4, 2, 5]
+
+
+def test_program_finishes_with_a_note_if_every_repeat_is_interrupted(monkeypatch):
+    monkeypatch.setattr(executions, "EXTRA_INTERRUPTION_COUNT", 2)
+    status = run_program(start_cluster(**CERTAIN_LINKS), build_chains(50), *[restart_worker] * 12)
+    assert 1 < status.executions <= 5
+    assert status.sampling_note.startswith("approximate counts: a rollback changed the waits of 1 of the executions")
+    assert sum(status.counts.values()) == 64
+
+
+@pytest.mark.parametrize(("deadline_s", "execution_count"), [(7, 1), (30, 2)])
+def test_execution_is_repeated_only_within_its_deadline(deadline_s, execution_count):
+    submission = build_chains(400, deadline_s=deadline_s)
+    status = run_program(start_cluster(**CERTAIN_LINKS), submission, restart_worker)
+    assert status.finished_at - status.submitted_at < deadline_s
+    assert (status.executions, status.sampling_note is None) == (execution_count, execution_count > 1)
+
+
+@pytest.mark.parametrize(
+    "submission",
+    [
+        build_chains(100, ideal=True),
+        build_chains(100, shots=0),
+        Submission(BELL.replace("c = m", "delay[1s] q[0]; c = m"), (1, 2), pinned=True, executions=1),
+    ],
+    ids=["ideal", "timing only", "after the last pair"],
+)
+def test_rollback_that_changes_no_noise_repeats_nothing(submission):
+    status = run_program(start_cluster(**CERTAIN_LINKS), submission, restart_worker)
+    assert (status.rollback_count, status.executions) == (1, 1)
+    assert "rollback" not in (status.sampling_note or "")
+
+
+def test_new_leader_continues_a_repeat(sampling_jobs):
+    """The followers have adopted the larger tables from deltas, and the restarted replica from its log."""
+
+    def replace_leader_during_repeat(cluster):
+        assert cluster.simulator.wait_until(lambda: cluster.get_status(cluster.jobs[0]).executions > 1, 5 * SECOND)
+        cluster.simulator.run_for(300 * MILLISECOND)
+        cluster.crash_node(leader := cluster.find_leader(cluster.groups[1]))
+        cluster.start_node(leader)
+
+    run_program(start_cluster(), build_chains(100))
+    auditor = SimulatedAuditor(cluster := start_cluster())
+    status = run_program(cluster, build_chains(100), restart_worker, replace_leader_during_repeat)
+    assert status.acknowledged_operation_count == status.operation_count
+    assert sampling_jobs[1].executed_times_ns == sampling_jobs[0].executed_times_ns
+    assert_no_violation(auditor.audit_after_recovery())
+
+
+def test_nothing_is_repeated_under_the_version_of_release_0_7():
+    layout = build_layout(build_line_testbed(4, t1_ms=2000.0), 4)
+    cluster = SimulatedCluster(replace(layout, protocol_version=9))
+    cluster.run_until(SECOND)
+    status = run_program(cluster, build_chains(100), restart_worker)
+    assert (status.rollback_count, status.executions) == (1, 1)
+
+
+def test_streams_are_uniform_and_differ_by_execution_and_program():
+    tables = Scheduler(Testbed(build_line_testbed(2)), Settings(), [0, 0], 0)._memory.tables
+    runs, rows = tables.runs, []
+    for seed in range(20):
+        for execution in range(50):
+            state = compute_stream_state(RandomStreams(seed, 1, {}), execution)
+            runs["first_random_state"][0], runs["second_random_state"][0] = state
+            rows.append([draw_for_run(tables, 0) for _ in range(5)])
+    assert len(np.unique(rows)) == 5000
+    assert stats.kstest(np.ravel(rows), "uniform").pvalue > 0.01
+    assert np.abs(np.corrcoef(np.transpose(rows)) - np.eye(5)).max() < 0.12
