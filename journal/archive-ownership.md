@@ -59,7 +59,19 @@ A retention version in the deletion's command would have protected only version 
 ## What a take-over leaves
 
 It deletes nothing that the cluster does not point to. Bundles that were begun after the backup are the only copy of what was submitted then, and an operator who restored the wrong backup still needs them.
-A take-over by mistake is thus undone by another. The price is that those bundles stay for ever.
+A take-over by mistake is thus undone by another. The price is that those programs stay for ever.
+
+Such an *orphan* also has programs that the backup had on its disks, and these stayed in the store after their users had deleted them. A take-over now searches the store for the orphans of the instances that it has claimed,
+and commits a row for each with the IDs that the shard has too. An upload that a change of the URL interrupts gets the same row. A later pass rewrites an orphan without the programs that have a tombstone of a deletion.
+A program that a forced recovery has lost stays, because the orphan may be its only copy.
+
+| Rejected | Flaw |
+|---|---|
+| Add the orphan to a period | Its other programs would come back, without a quota or a position in the order of submissions |
+| Erase every duplicate at the take-over | The later backup would lose programs that nobody has deleted |
+| Search the bundles of 0.7.0 too | They name no creator, so they may be those of another cluster at the same URL |
+
+The search takes up to 257 listings, and one manifest for each orphan. After any deletion, the leader looks up the orphans' IDs, at most every 10 s.
 
 ## Cost
 

@@ -14,7 +14,8 @@ repairs the quotas of earlier restores at the upgrade. See [the design](../archi
 
 **Cost.** Deleting an archived program gets 503 while the store rejects writes. After an upgrade or a restore, each shard reads each of its manifests once.
 
-**Still open.** Bundles that were begun after the backup [stay in the store](../archive-ownership.md#what-a-take-over-leaves), and so does an upload with a manifest that a change of the URL interrupted.
+A deleted program also stayed in bundles that were begun after the backup, and in an upload that a change of the URL had interrupted. It is [now erased there](../archive-ownership.md#what-a-take-over-leaves) too; the tests are
+`test_deletion_after_a_restore_erases_the_copy_that_was_archived_after_the_backup` and the next.
 
 ## A program that the backup has on disk
 

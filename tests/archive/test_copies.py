@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from qlease.ledger.archive import archiver, periods, registry
+from qlease.ledger.archive import archiver, bundles, periods, registry
 from qlease.ledger.archive.eraser import SWEEP_DELAY_S, Eraser
 from qlease.ledger.archive.ownership import Ownership
 from qlease.model.errors import ArchiveDamagedError, UnavailableError
@@ -289,16 +289,43 @@ def test_empty_store_does_not_get_the_identity_of_a_store_of_release_0_7(cluster
         cluster.get_status(archived)
 
 
-@expect_failure("a restored cluster does not know the bundles that were begun after its backup", "not is_in_store")
-def test_deletion_after_a_restore_erases_the_copy_that_was_archived_after_the_backup(cluster):
-    (job,) = close_programs(cluster, ["researcher"])
+@pytest.mark.parametrize("is_deleted_first", [False, True])
+def test_deletion_after_a_restore_erases_the_copy_that_was_archived_after_the_backup(cluster, is_deleted_first):
+    deleted, kept = close_programs(cluster, ["researcher"] * 2)
     backup = harness.back_up_shard(cluster)
-    archive_programs(cluster)
+    (later,) = archive_new_programs(cluster, ["researcher"])
+    expected = [harness.read_program(cluster, job) for job in (kept, later)]
+    later_backup = harness.back_up_shard(cluster, 98)
     run_from_disks(cluster, backup, 5)
+    if is_deleted_first:
+        delete_program(cluster, deleted)
+        cluster.simulator.run_for(12 * SECOND)
+        assert is_in_store(cluster, deleted)
     harness.take_over(cluster)
-    delete_program(cluster, job)
-    cluster.simulator.run_for(2 * SWEEP_DELAY_S * SECOND)
-    assert not is_in_store(cluster, job)
+    if not is_deleted_first:
+        cluster.simulator.run_for(2 * SECOND)
+        harness.restart_shard(cluster)
+        delete_program(cluster, deleted)
+    cluster.simulator.run_for(15 * SECOND)
+    assert not is_in_store(cluster, deleted) and harness.get_status(cluster).error is None
+    run_from_disks(cluster, later_backup, 0)
+    assert [harness.read_program(cluster, job) for job in (kept, later)] == expected
+
+
+def test_deletion_erases_an_upload_that_a_change_of_the_url_has_interrupted(cluster):
+    deleted, kept = close_programs(cluster, ["researcher"] * 2)
+    expected = harness.read_program(cluster, kept)
+    with mock.patch.object(bundles, "check_generation", side_effect=UnavailableError("an injected failure")):
+        harness.set_archive(cluster)
+        harness.wait_for_object(cluster, ".manifest")
+        harness.set_archive(cluster, None)
+        wait_until(cluster, lambda: get_leader(cluster).archive.reader.rows.find_pending_bundle() is None)
+    harness.set_archive(cluster, harness.URL + "2")
+    wait_until(cluster, lambda: harness.get_status(cluster).program_count == 2)
+    assert sum(name.endswith(".manifest") for name in cluster.object_store.objects) > 1
+    delete_program(cluster, deleted)
+    cluster.simulator.run_for(15 * SECOND)
+    assert not is_in_store(cluster, deleted) and harness.read_program(cluster, kept) == expected
 
 
 @pytest.mark.parametrize(("kind", "is_running"), [("restore", False), ("directory", False), ("directory", True)])

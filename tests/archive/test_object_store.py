@@ -28,6 +28,11 @@ def test_objects_are_stored_listed_and_deleted(store):
     assert store.get_object("a/b/first", 70_000, 300) == content[70_000:70_300]
     assert store.get_object("a/b/first", len(content) - 5, 300) == content[-5:]
     assert (sorted(store.list_objects("a/b")), store.list_objects("a/c")) == (["first", "second"], [])
+    assert (sorted(store.list_directories("a")), store.list_directories("a/b"), store.list_directories("c")) == (
+        ["b", "bc"],
+        [],
+        [],
+    )
     for _ in range(2):
         store.delete_object("a/b/first")
     assert store.list_objects("a/b") == ["second"]

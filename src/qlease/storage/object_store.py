@@ -50,6 +50,9 @@ class ObjectStore(Protocol):
     def list_objects(self, prefix: str) -> list[str]:
         """Return the last component of each name `{prefix}/*`."""
 
+    def list_directories(self, prefix: str) -> list[str]:
+        """Return each `DIRECTORY` with a name `{prefix}/DIRECTORY/*`."""
+
     def delete_object(self, name: str) -> None:
         """Delete the object if it exists."""
 
@@ -89,6 +92,9 @@ class DirectoryStore:
             return os.listdir(self._root / prefix)
         self._check_root()
         return []
+
+    def list_directories(self, prefix: str) -> list[str]:
+        return [name for name in self.list_objects(prefix) if (self._root / prefix / name).is_dir()]
 
     def delete_object(self, name: str) -> None:
         with self._convert_errors(), contextlib.suppress(FileNotFoundError):
@@ -177,6 +183,10 @@ class S3Store:
     def list_objects(self, prefix: str) -> list[str]:
         with self._convert_errors():
             return [item["path"].rpartition("/")[2] for item in self._store.list(prefix).collect()]
+
+    def list_directories(self, prefix: str) -> list[str]:
+        with self._convert_errors():
+            return [path.rpartition("/")[2] for path in self._store.list_with_delimiter(prefix)["common_prefixes"]]
 
     def delete_object(self, name: str) -> None:
         with self._convert_errors(), contextlib.suppress(FileNotFoundError):

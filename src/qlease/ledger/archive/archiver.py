@@ -16,8 +16,10 @@ from qlease.ledger.archive import bundles
 from qlease.ledger.archive.bundles import Bundle, Manifest
 from qlease.ledger.archive.earlier_deletions import EarlierDeletions
 from qlease.ledger.archive.eraser import IDLE_S, Eraser
+from qlease.ledger.archive.fetcher import Fetcher
+from qlease.ledger.archive.orphans import OrphanEraser
 from qlease.ledger.archive.ownership import Ownership, build_fenced_error
-from qlease.ledger.archive.periods import PENDING_KEY, Erasure, PendingBundle, Period
+from qlease.ledger.archive.periods import PENDING_KEY, Erasure, Orphan, PendingBundle, Period
 from qlease.ledger.archive.reader import ArchiveReader
 from qlease.ledger.archive.registry import build_prefix, get_creator
 from qlease.ledger.archive.tombstone_scan import TombstoneScan
@@ -65,6 +67,7 @@ class Archiver:
         access: StoreAccess,
         state: LedgerState,
         reader: ArchiveReader,
+        fetcher: Fetcher,
         deleter: ProgramDeleter,
         ownership: Ownership,
     ) -> None:
@@ -82,6 +85,7 @@ class Archiver:
         reader.check_program = self.deletions.check_program
         self._scan: TombstoneScan | None = None
         self._moved_ns: int | None = None
+        orphans = OrphanEraser(self._writer, state, reader, fetcher, deleter)
         steps = (
             self._store_heartbeat,
             self.deletions.delete_programs,
@@ -92,6 +96,8 @@ class Archiver:
             eraser.recount_bytes,
             eraser.follow_owners,
             eraser.sweep_prefixes,
+            orphans.find_orphans,
+            orphans.erase_programs,
         )
         self._jobs = list(map(_Job, steps))
         self._runner.start_task(self._run_jobs())
@@ -203,7 +209,9 @@ class Archiver:
         if pending.url == self._state.record.archive_policy.url and await self._follow_earlier_uploads(pending):
             return
         sweep_write = self._writer.build_sweep_write(pending.url, pending.prefix, 0)
-        await self._writer.commit_writes([RowWrite(PENDING_KEY, None), sweep_write])
+        orphan = Orphan(pending.url, pending.prefix, list(pending.programs))
+        async with self._deleter.lock_programs(pending.programs):
+            await self._writer.commit_writes([RowWrite(PENDING_KEY, None), sweep_write, orphan.build_write()])
 
     async def _follow_earlier_uploads(self, pending: PendingBundle) -> bool:
         """Apply the deletions under the prefix of `pending`. Return whether it was then committed.

@@ -295,10 +295,15 @@ def survey_bundle(store: ObjectStore, bundle: Bundle) -> BundleSurvey:
     return BundleSurvey(bundle, manifest, names)
 
 
+def survey_prefix(store: ObjectStore, url: str, prefix: str) -> BundleSurvey:
+    """Like `survey_bundle`, without a pointer to any generation."""
+    return survey_bundle(store, Bundle(url, prefix, "0-none.manifest", 0, 0, 0, 0))
+
+
 def find_complete_upload(store: ObjectStore, url: str, prefix: str) -> BundleSurvey | None:
     """Return the last generation under `prefix`, unless a deletion during its upload has left out some rows."""
     with contextlib.suppress(ArchiveDamagedError):
-        survey = survey_bundle(store, Bundle(url, prefix, "0-none.manifest", 0, 0, 0, 0))
+        survey = survey_prefix(store, url, prefix)
         for entry in survey.manifest.programs.values():
             head = msgspec.msgpack.decode(read_extent(store, prefix, survey.manifest, entry, entry.head), type=Head)
             if head.rows.keys() != set(list_row_keys(decode_program(head.program))):

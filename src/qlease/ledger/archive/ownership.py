@@ -148,10 +148,12 @@ class Ownership:
         """
         origins = set(self.lineage.foreign_origins)
         if present_url is not None:
-            creators = {self.instance.group, *self.lineage.instance_ids} - {self.instance.id}
-            origins.update(Origin(present_url, creator) for creator in creators)
+            creators = {self.instance.group, *self.lineage.instance_ids}
+            with contextlib.suppress(QleaseError):
+                creators |= (await self.load_registry(present_url)).list_owners(self.instance.group)
+            origins.update(Origin(present_url, creator) for creator in creators - {self.instance.id})
         origins.update(Origin(url, get_creator(prefix)) for url, prefix in self._rows.list_job_prefixes())
-        async for bundle in self._iterate_bundles():
+        async for bundle in self.iterate_bundles():
             origins.add(Origin(bundle.url, get_creator(bundle.prefix)))
         errors = []
         for origin in sorted(origins):
@@ -166,7 +168,9 @@ class Ownership:
         self.take_over_count += 1
         known_url = present_url if present_url in self.lineage.urls else None
         await self._commit_lineage(
-            recount_groups=self._list_groups(), unchecked_urls=self._list_unchecked_urls(known_url)
+            recount_groups=self._list_groups(),
+            unchecked_urls=self._list_unchecked_urls(known_url),
+            unsearched_urls=[known_url] if known_url else [],
         )
         if errors:
             raise errors[0]
@@ -199,7 +203,7 @@ class Ownership:
     async def _commit_lineage(self, **fields: object) -> None:
         await self._access.runner.commit(encode_command(self.change_lineage(**fields)))
 
-    async def _iterate_bundles(self) -> AsyncIterator[Bundle]:
+    async def iterate_bundles(self) -> AsyncIterator[Bundle]:
         for number in reversed(range(self._rows.get_summary().period_count)):
             await self._access.runner.share_loop()
             for bundle in period.bundles if (period := self._rows.find_period(number)) else ():
@@ -207,7 +211,7 @@ class Ownership:
 
     async def _list_latest_bundles(self, url: str) -> list[Bundle]:
         found = []
-        async for bundle in self._iterate_bundles():
+        async for bundle in self.iterate_bundles():
             if bundle.url == url:
                 found.append(bundle)
             if len(found) == _MAX_PROOF_BUNDLES:

@@ -19,6 +19,7 @@ SUMMARY_KEY: Final = f"{PERMANENT_PREFIX}summary/"
 LINEAGE_KEY: Final = f"{PERMANENT_PREFIX}lineage/"
 PERIOD_PREFIX: Final = f"{PERMANENT_PREFIX}period/"
 USER_PREFIX: Final = f"{PERMANENT_PREFIX}user/"
+ORPHAN_PREFIX: Final = f"{PERMANENT_PREFIX}orphan/"
 ERASURE_PREFIX: Final = "erasure/"
 SWEEP_PREFIX: Final = "sweep/"
 PENDING_KEY: Final = "pending-bundle/"
@@ -63,6 +64,7 @@ class Lineage(msgspec.Struct, frozen=True):
     `foreign_origins` had another owner at their last check. The user rows of `recount_groups` may count too much.
     `copy_time_us` is the Unix time at which a leader in a copied directory last began an instance, or 0.
     Earlier instances may have deleted programs from before the log time `inherited_before_us`, in `unchecked_urls`.
+    The stores at `unsearched_urls` may have orphans without a row.
     """
 
     cluster_id: str
@@ -75,6 +77,7 @@ class Lineage(msgspec.Struct, frozen=True):
     heartbeat: Heartbeat = Heartbeat()
     inherited_before_us: int = 0
     unchecked_urls: list[str] = []
+    unsearched_urls: list[str] = []
 
     def list_deleters(self, registry: Registry, creator: str, instance_id: str) -> set[str]:
         """Return the instances whose deletion markers apply to `instance_id`, whose own deletions are in its rows."""
@@ -145,6 +148,17 @@ class Sweep(msgspec.Struct, frozen=True, array_like=True):
         return RowWrite(key, None) if time_us is None else RowWrite(key, msgspec.msgpack.encode(self), "", time_us)
 
 
+class Orphan(msgspec.Struct, frozen=True, array_like=True):
+    """A bundle to which no period points, and those of its programs that the shard has too. See `orphans`."""
+
+    url: str
+    prefix: str
+    program_ids: list[str]
+
+    def build_write(self) -> RowWrite:
+        return RowWrite(ORPHAN_PREFIX + self.prefix, msgspec.msgpack.encode(self), "", int(bool(self.program_ids)))
+
+
 class PeriodRows:
     def __init__(self, records: RecordStore) -> None:
         self._records = records
@@ -213,9 +227,17 @@ class PeriodRows:
         rows = self._records.scan(SWEEP_PREFIX, None, before_us, limit, oldest_first=True)
         return [msgspec.msgpack.decode(value, type=Sweep) for _, _, value in rows]
 
+    def list_orphans(self) -> list[Orphan]:
+        rows = self._records.scan(ORPHAN_PREFIX, None, None, _ALL_ROWS)
+        return [msgspec.msgpack.decode(value, type=Orphan) for _, _, value in rows]
+
     def list_job_prefixes(self) -> list[tuple[str, str]]:
-        """Return the URL and the prefix of each sweep and of the pending bundle."""
-        jobs: list[Sweep | PendingBundle | None] = [*self.list_sweeps(None, _ALL_ROWS), self.find_pending_bundle()]
+        """Return the URL and the prefix of each sweep, of each orphan and of the pending bundle."""
+        jobs: list[Sweep | Orphan | PendingBundle | None] = [
+            *self.list_sweeps(None, _ALL_ROWS),
+            *self.list_orphans(),
+            self.find_pending_bundle(),
+        ]
         return [(job.url, job.prefix) for job in jobs if job is not None]
 
     def _iterate_user_periods(self, user: str, last_number: int) -> Iterator[int]:

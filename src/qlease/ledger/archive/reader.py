@@ -82,6 +82,11 @@ class ArchiveReader:
 
     def find_program(self, program_id: str) -> ArchivedProgram | bytes | None:
         """Return the program, or the value of its tombstone."""
+        location = self.locate_program(program_id)
+        return self.load_program(*location, program_id) if isinstance(location, tuple) else location
+
+    def locate_program(self, program_id: str) -> tuple[int, Bundle] | bytes | None:
+        """Return the program's period and bundle, or the value of its tombstone."""
         if (numbers := self.index.list_periods(program_id)) and self.rows.is_erased(program_id):
             return DELETED_TOMBSTONE
         tombstone = location = None
@@ -95,7 +100,7 @@ class ArchiveReader:
                 if program_id in manifest.programs:
                     location = number, bundle
         # A program that was recorded as lost replaces its tombstone.
-        return tombstone if location is None else self.load_program(*location, program_id)
+        return location or tombstone
 
     def has_programs_since(self, submitted_us: int) -> bool:
         if not self._state.record.archive_revision:

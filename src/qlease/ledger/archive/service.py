@@ -137,7 +137,7 @@ class ArchiveLeader:
         self.runner = access.runner
         self.deleter = ProgramDeleter(self.runner, state, reader)
         self._ownership = ownership
-        self.archiver = Archiver(access, state, reader, self.deleter, self._ownership)
+        self.archiver = Archiver(access, state, reader, fetcher, self.deleter, self._ownership)
         self._access = access
         self._state = state
         self._reader = reader

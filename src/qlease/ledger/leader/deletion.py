@@ -25,10 +25,11 @@ RETENTION_BATCH_SIZE: Final = 100
 
 
 class ProgramDeleter:
-    """The deletions of one term."""
+    """The deletions of one term. `change_count` rises whenever a lock ends, and so after each deletion."""
 
     def __init__(self, runner: TaskRunner, state: LedgerState, archive: ArchiveReader) -> None:
         self.locked_ids: set[str] = set()
+        self.change_count = 0
         self._proposed_retention_version = 0
         self._archive = archive
         self._runner = runner
@@ -47,6 +48,7 @@ class ProgramDeleter:
 
         def release_lock(result: object) -> None:
             self.locked_ids.remove(program.status.id)
+            self.change_count += 1
             if on_applied is not None:
                 on_applied(result)
 
@@ -62,6 +64,7 @@ class ProgramDeleter:
             yield
         finally:
             self.locked_ids.difference_update(program_ids)
+            self.change_count += bool(program_ids)
 
     def compute_time_before(self, age_s: float) -> int:
         """Return the log time in microseconds since which `age_s` have certainly passed."""

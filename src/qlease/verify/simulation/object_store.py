@@ -87,6 +87,9 @@ class _StoreClient:
         start = f"{self._url}/{prefix}/"
         return [key.removeprefix(start) for key in self._store.objects if key.startswith(start)]
 
+    def list_directories(self, prefix: str) -> list[str]:
+        return sorted({name.partition("/")[0] for name in self.list_objects(prefix) if "/" in name})
+
     def delete_object(self, name: str) -> None:
         self._draw_failure(is_write=True)
         self._store.objects.pop(f"{self._url}/{name}", None)
