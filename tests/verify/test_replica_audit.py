@@ -7,10 +7,14 @@ import sqlite3
 import pytest
 from msgspec.structs import replace
 
+from qlease.cluster.checked_records import update_replica_superblock
 from qlease.cluster.config import read_config, store_cached_map
 from qlease.model.program import PARITIES_OUTPUT, Submission
 from qlease.model.settings import Settings
 from qlease.model.time_units import SECOND
+from qlease.raft.inspection import survey_directory
+from qlease.storage.end_marker import EndMarker
+from qlease.storage.file_system import DiskFileSystem
 from qlease.storage.log_reader import SNAPSHOT_FILE
 from qlease.storage.records.database import RECORDS_FILE
 from qlease.storage.records.rows import build_row
@@ -66,6 +70,24 @@ def test_program_that_replicas_lack_is_reported(cluster, directory, names):
         omit_record(directory, name, f"program/{cluster.jobs[0].id}")
     (violation,) = list_violations(directory)
     assert violation.startswith(f"P3 program {cluster.jobs[0].id}: it is missing from {', '.join(names)}, but")
+
+
+def test_log_that_ends_before_its_end_marker_is_reported(directory):
+    path = directory.get_node_directory("ledger-0-c1")
+    term, index = (survey := survey_directory(path)).log_end
+    with contextlib.closing(DiskFileSystem(path)) as files:
+        EndMarker(files, survey.history_id).mark_recovered_entries((term, index + 1), (0, 0))
+    (violation,) = list_violations(directory)
+    assert violation.startswith("P3 replica ledger-0-c1: it is damaged") and "has stored the log up to" in violation
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_replicas_that_await_lost_entries_do_not_count_toward_the_majority(directory, is_running):
+    violations = []
+    for name in (names := ["ledger-0-c0", "ledger-0-c1"]):
+        update_replica_superblock(directory.get_node_directory(name), lost_end=(99, 10**6))
+        violations.append(audit_cluster(directory.path, process_count=1, running_nodes=names * is_running).violations)
+    assert violations[0] == [] and "only 1 of its 3" in str(violations[1][0])
 
 
 def test_corrupt_log_of_a_running_replica_is_reported(directory):

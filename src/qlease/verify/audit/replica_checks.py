@@ -13,9 +13,10 @@ import msgspec
 from qlease.cluster.checked_records import load_replica_superblock
 from qlease.ledger.archive.reader import StoreOpener, refuse_store
 from qlease.model.errors import QleaseError
+from qlease.protocol.copies import NO_ENTRY
 from qlease.protocol.layout import Layout, get_role
-from qlease.raft.inspection import InconsistentReplicaError, verify_replica
-from qlease.storage.encoding import NewerFormatError
+from qlease.raft.inspection import InconsistentReplicaError, survey_directory, verify_replica
+from qlease.storage.encoding import CorruptionError, NewerFormatError
 from qlease.storage.log_reader import SNAPSHOT_FILE
 from qlease.storage.object_store import StoreUnavailableError
 from qlease.storage.quarantine import DAMAGED_PREFIX
@@ -61,6 +62,8 @@ def read_replica(
         try:
             if not committed_only:
                 verify_replica(source)
+                if _is_awaiting_lost_entries(source, is_running):
+                    return ReplicaReading()
             if get_role(directory.name) != "ledger":
                 return ReplicaReading(is_intact_catalog=True)
             return ReplicaReading(export_replica(source, layout, committed_only, store_program, open_store))
@@ -93,6 +96,22 @@ def check_program_presence(exports: Mapping[str, ReplicaExport]) -> Iterator[Vio
             if names:
                 message = f"it is {problem} {', '.join(names)}, but stored on {', '.join(holders)}"
                 yield Violation("P3", f"program {program_id}", message)
+
+
+def _is_awaiting_lost_entries(directory: Path, is_running: bool) -> bool:
+    """Return whether the replica has recorded a loss at its start. Raise for one that only its end marker shows.
+
+    A running replica has already compared its marker with its log.
+    """
+    recorded_end = load_replica_superblock(directory).lost_end
+    if is_running:
+        return recorded_end != NO_ENTRY
+    copy = survey_directory(directory).copy
+    if copy.lost_end > max(copy.stored_end, recorded_end):
+        raise CorruptionError(
+            f"{directory} has stored the log up to entry {copy.lost_end[1]}, but its files end at {copy.stored_end[1]}"
+        )
+    return recorded_end > copy.stored_end
 
 
 def _has_replica_data(directory: Path) -> bool:
