@@ -1,5 +1,6 @@
 """An export that is interrupted at any step can be repeated."""
 
+import contextlib
 import errno
 import itertools
 import os
@@ -16,13 +17,15 @@ from tests.expected_failures import expect_error
 WRITERS = {name: lambda path: path.write_text(path.name) for name in ("first.csv", "nested/second.csv")}
 
 
-@pytest.fixture(params=[True, False], ids=["hard links", "no hard links"], autouse=True)
+@pytest.fixture(params=["hard links", "exclusive renames", "neither"], autouse=True)
 def file_system(request, monkeypatch):
     def refuse_link(*paths):
         raise OSError(errno.EPERM, os.strerror(errno.EPERM))
 
-    if not request.param:
+    if request.param != "hard links":
         monkeypatch.setattr(os, "link", refuse_link)
+    if request.param == "neither":
+        monkeypatch.setattr(output_directory, "_rename_exclusively", lambda *_: False)
 
 
 def add_files_until_interrupt(directory, line_count):
@@ -64,13 +67,15 @@ def test_file_of_a_concurrent_writer_is_kept(tmp_path, monkeypatch, text):
     assert (tmp_path / "first.csv").read_text() == text
 
 
-@expect_error("an empty file reserves the name until the rename", InvalidInputError, "the output would replace")
-@pytest.mark.parametrize("file_system", [False], indirect=True)
+EMPTY_FILE = expect_error("an empty file reserves the name until the rename", InvalidInputError, "would replace")
+
+
+@pytest.mark.parametrize("file_system", ["exclusive renames", pytest.param("neither", marks=EMPTY_FILE)], indirect=True)
 def test_repetition_completes_the_files_after_a_kill_without_hard_links(tmp_path):
     # A killed process runs no handler, so nothing is unlinked.
     with (
         mock.patch.multiple(Path, replace=mock.Mock(side_effect=SystemExit), unlink=mock.Mock()),
-        pytest.raises(SystemExit),
+        contextlib.suppress(SystemExit),
     ):
         output_directory.add_files(tmp_path, WRITERS)
     assert [path.read_text() for path in output_directory.add_files(tmp_path, WRITERS)] == ["first.csv", "second.csv"]

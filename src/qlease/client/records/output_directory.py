@@ -1,7 +1,9 @@
 """Writes a user's output files. An existing file is replaced only if the user has named that file itself."""
 
+import ctypes
 import filecmp
 import os
+import sys
 import tempfile
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
@@ -12,6 +14,9 @@ from qlease.model.errors import InvalidInputError
 FileWriter = Callable[[Path], object]
 # The function that writes each file, by its POSIX path relative to the directory.
 FileWriters = Mapping[str, FileWriter]
+
+# The values of Linux.
+_AT_FDCWD, _RENAME_NOREPLACE = -100, 1
 
 
 def add_files(directory: Path, writers: FileWriters) -> list[Path]:
@@ -68,7 +73,9 @@ def _create_file(path: Path, staged_path: Path) -> None:
     except FileExistsError:
         raise
     except OSError:
-        # The file system has no hard links, so an empty file reserves the name.
+        if _rename_exclusively(staged_path, path):
+            return
+        # The file system has neither, so an empty file reserves the name.
         try:
             path.touch(exist_ok=False)
             staged_path.replace(path)
@@ -76,6 +83,16 @@ def _create_file(path: Path, staged_path: Path) -> None:
             if not isinstance(error, FileExistsError) and path.exists() and not path.stat().st_size:
                 path.unlink()
             raise
+
+
+def _rename_exclusively(source: Path, target: Path) -> bool:
+    """Return whether a rename that replaces no file has succeeded. Some platforms and file systems have none."""
+    if sys.platform == "win32":
+        source.rename(target)
+        return True
+    renameat2 = getattr(ctypes.CDLL(None), "renameat2", None)
+    arguments = _AT_FDCWD, os.fsencode(source), _AT_FDCWD, os.fsencode(target), _RENAME_NOREPLACE
+    return renameat2 is not None and renameat2(*arguments) == 0
 
 
 def _has_same_content(path: Path, staged_path: Path) -> bool:
