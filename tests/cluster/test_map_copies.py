@@ -3,6 +3,7 @@
 import dataclasses
 import shutil
 from types import SimpleNamespace
+from unittest import mock
 
 import msgspec
 import pytest
@@ -19,7 +20,7 @@ from qlease.cluster.deployment.planner import plan_deployment
 from qlease.cluster.directory import ClusterDirectory
 from qlease.cluster.launcher import ClusterOptions, open_cluster, start_cluster
 from qlease.cluster.map_copies import choose_map_copy
-from qlease.model.errors import ConflictError, InvalidInputError
+from qlease.model.errors import ConflictError, InvalidInputError, SupersededError
 from qlease.protocol.catalog_api import MapProgress
 from qlease.protocol.map_edits import undo_change
 from qlease.verify.audit.directory_audit import audit_cluster
@@ -122,6 +123,21 @@ def test_waiting_command_fails_after_an_abort_that_it_has_not_seen_begin(plan, t
     with pytest.raises(ConflictError, match="was aborted"):
         changes.set_settings(cluster, {"max_queued_programs": 7}, changes.ChangeWait(timeout_s=60))
     assert len(maps) == 2
+
+
+def test_waiting_command_reads_the_map_again_after_its_request_is_superseded(plan, monkeypatch):
+    def edit_map(current):
+        return replace(
+            current, layout=replace(current.layout, settings=replace(current.layout.settings, max_queued_programs=7))
+        )
+
+    maps = iter([plan.cluster_map, edit_map(plan.cluster_map)])
+    monkeypatch.setattr(changes, "fetch_map", lambda _: next(maps))
+    monkeypatch.setattr(changes, "fetch_progress", lambda _: MapProgress())
+    monkeypatch.setattr(changes, "_assign_addresses", lambda _, current, desired: desired)
+    monkeypatch.setattr(changes, "_send_change", mock.Mock(side_effect=SupersededError("the map has changed")))
+    result = changes.request_change(mock.Mock(), "set", edit_map, changes.ChangeWait(timeout_s=2))
+    assert result.layout.settings.max_queued_programs == 7
 
 
 @pytest.mark.parametrize("has_cache", [False, True])

@@ -184,3 +184,14 @@ def test_only_the_cpu_time_of_a_running_job_makes_it_long():
         assert pool.count_long_jobs(0.01) == 0
 
     run_with_pool(exercise_pool)
+
+
+def test_defect_is_an_outage_once_another_release_is_installed(monkeypatch):
+    async def exercise_pool(pool):
+        with pytest.raises(UnavailableError, match="restart this node"):
+            await pool.run(b"defect", 30)
+        with pytest.raises(OverloadedError):
+            await pool.run(b"refuse", 30)
+
+    monkeypatch.setattr(pool_module, "_loaded_installation_time_ns", 0, raising=False)
+    run_with_pool(exercise_pool)

@@ -83,11 +83,13 @@ def request_change(
                 f"the change `{current.change.description}` is in progress; wait until `cluster status` no longer "
                 "shows it, or run `cluster resize --abort`"
             )
-        with contextlib.suppress(UnavailableError):
-            if current.change is None:
-                derive_next_layout(current.layout, desired.layout)
+        if current.change is None:
+            derive_next_layout(current.layout, desired.layout)
+            # A request that is superseded fails again until the map is read anew.
+            with contextlib.suppress(UnavailableError):
                 placed = _assign_addresses(cluster, current, desired)
                 _send_change(cluster, description, attach_change(current, placed, description, change_id))
+        with contextlib.suppress(UnavailableError):
             monitor.poll_progress()
             current = fetch_map(cluster)
         monitor.check_deadline(is_queued=current.change is not None and current.change.description != description)

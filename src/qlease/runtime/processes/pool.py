@@ -9,6 +9,7 @@ import socket
 import sys
 from asyncio.subprocess import Process
 from collections.abc import AsyncIterator, Callable
+from pathlib import Path
 from typing import Final
 
 import msgspec
@@ -27,12 +28,22 @@ SERVER_TIMEOUT_S: Final = 30.0
 logger = logging.getLogger(__name__)
 
 
+def _read_installation_time_ns() -> int | None:
+    """An installation writes every file of the package anew."""
+    with contextlib.suppress(OSError):
+        return Path(__file__).stat().st_mtime_ns
+    return None
+
+
+_loaded_installation_time_ns = _read_installation_time_ns()
+
+
 class JobTimeoutError(LimitExceededError):
     """A job ran for longer than its `timeout_s`."""
 
 
 class ChildExitedError(UnavailableError):
-    """A child process crashed or was killed before it responded."""
+    """A child process crashed or was killed before it responded, or failed for a reason that is not the job's."""
 
 
 class ChildStartError(Exception):
@@ -141,7 +152,11 @@ class PoolProcess:
             raise JobTimeoutError(f"the job exceeded its time limit of {timeout_s:g} s") from None
         self._is_idle = status != STATUS_FATAL
         if status != STATUS_VALUE:
-            raise build_error(msgspec.msgpack.decode(body, type=ErrorDetail))
+            error = build_error(msgspec.msgpack.decode(body, type=ErrorDetail))
+            # A child imports from the installed files, and may thus mix two releases.
+            if type(error) is QleaseError and _read_installation_time_ns() != _loaded_installation_time_ns:
+                raise ChildExitedError(f"{error.message} after the package was reinstalled; restart this node")
+            raise error
         return body
 
     def send_signal(self, signal_number: int) -> None:
