@@ -28,7 +28,29 @@ For one exponential wait and a fault at its mean, a plain repeat has the same bi
 - **The choice of route** was a hash of the operation's number. It now starts again with each execution, which also fixed [a dependence on `shots`](bugs/route-depended-on-shots.md).
 - **The bound** counts only the rollbacks of repeats. My first version counted all, so a burst of faults in the first pass prevented a repeat that would have run undisturbed.
 
-Measurements follow.
+## Results
+
+The mean end of the sampler's schedule in ms, for 200 seeds in the simulator. A pair takes 200 ms on average. A worker restarts near the mean end of every run that has not finished, which is about the worst time.
+The table has the difference from the same seed without the fault, first for an executor and then for the controller.
+
+| One execution | No fault | Carried waits | Plain repeat | Repeat with the same numbers |
+|---|---|---|---|---|
+| One gate | 200 | -6 +- 6; -65 +- 13 | -69 +- 15; -76 +- 13 | 0; 0 |
+| Four gates | 800 | -11 +- 15; -142 +- 23 | -154 +- 31; -127 +- 29 | 0; 0 |
+| Two gates, while another program saturates the link | 800 | -30 +- 13; -266 +- 27 | -157 +- 28; -126 +- 29 | -80 +- 21; -57 +- 20 |
+
+On an idle testbed every seed had the same times to the nanosecond, also on four crossing routes.
+The last row is worse than before for an executor. The other program's pairs are drawn anew, so a selection remains on that part of the wait. With n executions, one fault has an nth of that effect.
+Drawing those pairs from the waiting run's stream would help only while the competitors have none of their own, so I did not build it.
+
+On real processes (3 coordinators, 1 shard, 2 workers on 2 cores, fsync on, `time_scale` 1), three chains of four gates shared a link with a pair every 250 ms. The table has their ends in ms, from the decay in 100,000 shots. Each fault came after 1.6 s.
+
+| Fault | Ends | Turnaround, s |
+|---|---|---|
+| None | 2,516; 2,754; 3,019 | 4.1 |
+| The controller is killed | 2,502; 2,751; 3,016 | 7.3 |
+| The other worker is killed | 2,508; 2,767; 3,008 | 7.5 |
+| The shard is paused for 2.2 s | 2,504; 2,754; 3,000 | 9.6 |
 
 ## Cost
 

@@ -13,4 +13,6 @@ The model moved below the catalog. It takes a program's `noise` as three numbers
 Refusing such a placement would fail programs that can run. Reducing the shots would break the explicit ones, so that is left for the case in which a deadline or a limit allows too few executions.
 With a deadline, each run at most doubles the executions: the time of one predicted 2.0 s for what took 2.8 s.
 
+In a simulation of `service` at `--scale 0.13` on `reference`, none of 167 small programs added an execution.
+
 **Tests.** `test_executions_follow_a_link_that_is_drained_after_the_compilation`, `test_executions_follow_a_rare_placement_of_a_policy` and those on detours in `tests/analysis/test_default_executions.py`.

@@ -491,3 +491,23 @@ def test_circuit_whose_counts_are_uniform_gets_few_executions():
     source = f"{HEADER} {'h q[0]; cx q[0], q[1];' * 100} reset q; h q; c = measure q;"
     program = compile_submission(Submission(source, shots=10_000, partition=(0, 1), optimize=False), Testbed(PAIR))
     assert program.executions < 10
+
+
+@pytest.mark.parametrize(
+    ("keys", "swapping"),
+    [
+        ({"pair_lifetime_ms": 30}, "sequential"),
+        ({"pair_lifetime_ms": 27}, "parallel"),
+        ({"swap_success_probability": 0.5}, "parallel"),
+    ],
+    ids=["sequential", "short window", "failed swaps"],
+)
+def test_executions_cover_the_scatter_of_repeated_attempts(keys, swapping):
+    """Each qubit's phase flips at 1 / (2 T2), so the errors of one wait have a mean of its duration over T2."""
+    spec = replace(LINE, coordinator_round_trip_ms=(25, 25), memory_coherence_ms=1e9, t2_ms=1000, **keys)
+    options = {"partition": (0, 3), "pinned": True, "swapping": swapping}
+    cluster = VirtualCluster(spec, seed=1)
+    results = cluster.submit(BELL.replace("cx q[0], q[1];", "cx q[0], q[1];" * 300), shots=0, **options).fetch_results()
+    waits_s = (results["measured_at"] - results["ready_at"]).dropna()
+    correlation = compile_source(BELL, spec, **options).demand.default_executions.shot_correlation
+    assert 0.8 < correlation / (waits_s.var() / waits_s.mean()) < 2.5

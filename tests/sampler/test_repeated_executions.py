@@ -17,6 +17,7 @@ from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.reports import RandomStreams
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
+from tests.expected_failures import expect_failure
 from tests.sampler.test_schedule import (
     CERTAIN_LINKS,
     CONTENDED_GATES,
@@ -89,6 +90,16 @@ def test_each_point_keeps_its_waits_although_faults_hit_the_long_ones(sampling_j
     sampled = [execution for point in range(4) for execution in actual.list_point_executions(point)]
     assert len(sampled) == expected.executions
     assert not {item.interrupted for item in actual.repeated_executions}.intersection(sampled)
+
+
+@expect_failure("a repeat cannot draw the pairs of other programs again", "assert actual_ns ==")
+def test_repeat_has_the_same_waits_behind_another_program(sampling_jobs):
+    for faults in ([], [restart_worker]):
+        cluster = start_cluster(**SLOW_LINKS)
+        cluster.submit(build_chains(10, shots=0), user="other")
+        run_program(cluster, build_chains(1), *faults)
+    expected_ns, actual_ns = (get_times_ns(job).max() for job in sampling_jobs)
+    assert actual_ns == expected_ns
 
 
 def test_repeat_of_a_repeat_takes_the_position_of_the_original():

@@ -49,10 +49,7 @@ def estimate_shot_correlation(
         links = tuple(testbed.links[index] for profile in routes.profiles for index in profile.links)
     # Given an exponential wait, the errors have a Poisson distribution. If their mean is m, the squared maximal
     # correlation of the two is m / (1 + m), and independent waits together have the largest of their values.
-    dispersion_ns = _estimate_wait_dispersion_ns(links, hop_count, testbed)
-    if demand.options.cutoff_ms or demand.pair_noise:
-        dispersion_ns += _estimate_retry_dispersion_ns(routes)
-    error_count = idle_error_rate * dispersion_ns
+    error_count = idle_error_rate * _estimate_wait_dispersion_ns(links, routes)
     storage_correlation = _estimate_storage_correlation(
         links, hop_count, routes.round_count, testbed, decay, settings.is_pooling
     )
@@ -87,23 +84,16 @@ def _compute_generation_variance(link: LinkSpec) -> float:
     return link.mean_generation_ns * max(link.mean_generation_ns - link.attempt_period_ns, 0)
 
 
-def _estimate_wait_dispersion_ns(links: Sequence[LinkSpec], hop_count: int, testbed: Testbed) -> float:
-    """Return the variance of the wait for a route's pair over its mean, which a sum of such waits shares."""
-    dispersion_ns = max(_compute_generation_variance(link) / link.mean_generation_ns for link in links)
-    if hop_count == 1:
-        return dispersion_ns
-    # An attempt is repeated unless each swap succeeds, and each further hop heralds within the pair lifetime.
-    generation_ns = max(link.mean_generation_ns for link in links)
-    probability = min(processor.swap_success_probability for processor in testbed.processors)
-    probability *= -math.expm1(-testbed.lifetime_ns / dispersion_ns) if dispersion_ns else 1
-    attempt_ns = generation_ns + dispersion_ns * sum(1 / rank for rank in range(2, hop_count + 1))
-    return dispersion_ns + attempt_ns * (1 / max(probability ** (hop_count - 1), 1e-12) - 1)
+def _estimate_wait_dispersion_ns(links: Sequence[LinkSpec], routes: RouteSet) -> float:
+    """Return the variance of the wait for a route's pair over its mean, which a sum of such waits shares.
 
-
-def _estimate_retry_dispersion_ns(routes: RouteSet) -> float:
-    """The number of tries is geometric, and each round succeeds with a probability of at least 1/2."""
-    times_s = (item.pair_s * (1 - item.window_probability / (2 if item.round_count else 1)) for item in routes.profiles)
-    return SECOND * max(times_s, default=0)
+    The number of attempts is geometric, and each round of purification succeeds with a probability of at least 1/2.
+    """
+    retries_s = (
+        item.pair_s * (1 - 1 / item.attempt_count / (2 if item.round_count else 1)) for item in routes.profiles
+    )
+    generation_ns = max(_compute_generation_variance(link) / link.mean_generation_ns for link in links)
+    return generation_ns + SECOND * max(retries_s, default=0)
 
 
 def _list_storage_times_ns(
