@@ -72,10 +72,37 @@ Single runs of 4 s, after 2 s of onset. The signals let a process have more than
 
 The model had shown neither defect. It has no fixed cost per turn, and a real turn costs as much as about 850 rows. Fewer rows per turn therefore made a slow host slower.
 
+## The onset of a slowdown
+
+An executor took a whole backlog in one turn, so the bits of early steps waited for the later ones. Its window also took several turns to fall.
+These are an executor's seeds with a rollback at the onset of twice its core, and then its goodput as a share of the peak, in the model of `tests/devices/overload.py`.
+
+| Change | Seeds | Share |
+|---|---|---|
+| None | 8 of 8 | 0.89 |
+| A turn takes a quarter of the window, which follows a long turn at once | 0 of 8 | 0.67 |
+| Also, credits return after each slice of a backlog | 0 of 8 | 0.83 |
+| Also, slices of half a window | 0 of 8 | 0.86 |
+| **Instead, parts of a quarter of a window** | 0 of 8 | 0.93 |
+
+Those slices were a regression for a host whose turns are long without any rows. With 3 ms for each clock reading, goodput fell from 2,447 to 4,009/s to 403 to 1,177/s, in four seeds each.
+Three changes followed: the lookahead may exceed 300 ms for a child's turns (1,985 to 4,854/s), the kernel gets as long as the rest of a turn (4,615 to 5,811/s), and a tick is no shorter than a child's turn (one later rollback in four seeds, instead of four).
+
+On real processes, an executor was signalled to run for 5% of the time: a 4 x 6 grid with 42 programs, 4 shared cores, 3 coordinators, 1 shard, fsync on, `time_scale` 1, and 4,800 operations/s unthrottled.
+In 4 s after the onset it had 25 rollbacks and 915 operations/s before these changes, in one run. With them it had none, and 3,138 and 3,475/s.
+
+The controller's own onset has [its own entry](bugs/late-steps-of-a-slowed-controller.md).
+
+### Why a long enough delay still costs a rollback
+
+A step that has left the controller is a pair in an executor's memory. If that executor is later than the lead plus the pair's spare lifetime, the other end may already have measured, and only a rollback undoes that.
+A controller could shift a late turn that it has not sent. But an attempt with a pair from an earlier turn would then be too old, and the kernel has already run its successors. Most runs on long routes have one in every turn.
+Undoing those needs a copy of the kernel's state in each turn, and repeats the work on a host that is already late. I did not build it.
+
 ## What remains
 
-- A sudden slowdown rolls the worker's programs back once or twice, because the steps under way are already late.
-- With 0.075 of a core, or 13 times slower than this machine, an executor made 1,685/s with 16 rollbacks, and a controller 2,844/s with none. Relays with 0.04 of a core caused 47. Timers, pings and reports
+- The onset of four times an executor's core, or twice a relay's, still rolls programs back once or twice. So does a backbone's first turn of 150 ms.
+- Before the changes above: with 0.075 of a core, or 13 times slower than this machine, an executor made 1,685/s with 16 rollbacks, and a controller 2,844/s with none. Relays with 0.04 of a core caused 47. Timers, pings and reports
   then take most of the time, and no credit reduces those. Each had its full goodput 2 s after the overload.
 
 ## A defect of the model

@@ -14,7 +14,7 @@
 - Second fix: [the schedulers limit crossing programs](../crossing-programs.md#admission), small ones too. One run then had 32 rollbacks and 176,251 operations, but that did not repeat.
   Four later runs, beside other load, had 953 to 1,242 rollbacks, 25,099 to 94,823 operations, and gaps of 1.1 to 5.6 s without a commit. The first fix alone then had 6,587, 16,444 and 11.8 s.
   Most rollbacks are in the first burst, and an initial limit of 64 instead of 256 did not remove them.
-- A related loop: a backbone whose turns took 150 ms sent every step late. Its lead follows the median of 32 receipts, and each epoch gave it only one. It now follows three slow receipts in a row.
+- A related loop: a backbone whose turns took 150 ms sent every step late. Its lead follows the median of 32 receipts, and each epoch gave it only one. It now covers two of its own turns.
 - A backbone whose every turn took over 200 ms was taken for silent again and again, because the lookahead of 300 ms could not cover two turns. Its own turns may now lengthen that up to the limit of a lease.
   A region waits for it without a timeout while it has no runs of its own.
 - Tests: `tests/devices/test_grant_backlog.py`, `test_overloaded_backbone.py` and `tests/verify/test_starved_programs.py`.

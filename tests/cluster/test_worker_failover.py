@@ -119,6 +119,20 @@ def test_worker_that_is_paused_for_half_a_second_stays(worker):
     assert cluster.simulator.get_node(cluster.find_leader(cluster.groups[0])).state.worker_owners == {}
 
 
+def test_busy_worker_returns_to_a_home_that_was_only_late_once_it_is_idle():
+    cluster, _, _ = start_program(spare_count=1, gate_count=20)
+    submit_mirror_program(cluster, gate_count=1000, executions=100)
+    spare = cluster.simulator.hosts["spare-0"]
+    spare.core, spare.costs = Core(), NodeCosts(clock_read_ns=MILLISECOND // 2)
+    cluster.simulator.run_for(SECOND // 2)
+    cluster.simulator.pause_node("worker-0", 1200 * MILLISECOND)
+    cluster.simulator.run_for(5 * SECOND)
+    assert list_owners(cluster, "worker-0") == ["spare-0"]
+    spare.costs = NodeCosts()
+    cluster.simulator.run_for(4 * SECOND)
+    assert list_owners(cluster, "worker-0") == ["worker-0"]
+
+
 def test_no_worker_moves_to_a_spare_that_is_cut_off_with_it():
     cluster, _, _ = start_program(spare_count=1, gate_count=900)
     nodes = [*cluster.layout.list_workers(), "spare-0"]

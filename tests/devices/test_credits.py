@@ -52,3 +52,14 @@ def test_long_stall_of_an_executor_rolls_back_only_runs_with_a_late_step(monkeyp
     cluster.simulator.pause_node("worker-1", 150 * MILLISECOND)
     overloaded.measure(1)
     assert [cluster.get_status(job).rollback_count for job in cluster.jobs] == [1, 1, 0]
+
+
+def test_executor_whose_turns_have_a_high_fixed_cost_causes_no_rollback(monkeypatch):
+    overloaded = OverloadedCluster(monkeypatch, "executor", "single", attempt_period_us=400, is_clifford=False, seed=0)
+    overloaded.submit_programs()
+    overloaded.measure(0.4)
+    unloaded, host = overloaded.measure(0.2), overloaded.cluster.simulator.hosts[overloaded.name]
+    host.costs = host.costs._replace(clock_read_ns=5 * MILLISECOND // 2)
+    overloaded.measure(2)
+    sample = overloaded.measure(2)
+    assert sample.rollback_count == 0 and sample.unit_rate > 0.7 * unloaded.unit_rate

@@ -19,8 +19,6 @@ from qlease.model.time_units import MILLISECOND
 # An executor's window is the number of rows that its kernel processes in this time, and a controller's turn has the
 # events that its kernel computes in it. Most of the rest of a turn is independent of the rows, so fewer save nothing.
 KERNEL_BUDGET_NS: Final = 30 * MILLISECOND
-# A window covers at most this many turns. The unused window of a fast host would take long to follow a slowdown.
-MAX_WINDOW_TURN_COUNT: Final = 32
 MIN_WINDOW_ROW_COUNT: Final = 32
 # An executor's turn takes at most this much of a window, so that bits and credits do not wait for a whole backlog.
 # A turn that takes longer than planned shows a slowdown, which the window follows at once.
@@ -51,15 +49,19 @@ class RowWindow:
     def __init__(self) -> None:
         self.row_count: float = MIN_WINDOW_ROW_COUNT
         self._new_row_count = 0.0
-        self._kernel_ns = self._last_turn_ns = self.turn_ns = 0
+        self._kernel_ns = self._other_ns = self._last_turn_ns = self.turn_ns = 0
 
     def add_rows(self, step_count: int, local_count: int, kernel_ns: int) -> None:
         self._kernel_ns += kernel_ns
         self._new_row_count += count_rows(step_count, local_count)
 
     def compute_turn_share(self, queued_count: float) -> float:
-        """Return the share of the queued rows that a turn takes. After a stall, they can be many windows."""
-        row_count = max(TURN_WINDOW_SHARE * self.row_count, (queued_count - self.row_count) / 2)
+        """Return the share of the queued rows that a turn takes. After a stall, they can be many windows.
+
+        The kernel gets at least as long as the rest of a turn, which fewer rows would not shorten.
+        """
+        window_share = max(TURN_WINDOW_SHARE, self._other_ns / KERNEL_BUDGET_NS)
+        row_count = max(window_share * self.row_count, (queued_count - self.row_count) / 2)
         return row_count / max(queued_count, row_count)
 
     def record_turn(self, busy_ns: int) -> None:
@@ -67,7 +69,8 @@ class RowWindow:
         if not self._new_row_count:
             return
         self.turn_ns, self._last_turn_ns = min(busy_ns, self._last_turn_ns), busy_ns
-        share = max(kernel_ns / KERNEL_BUDGET_NS, 1 / MAX_WINDOW_TURN_COUNT)
+        self._other_ns = self.turn_ns - kernel_ns
+        share = kernel_ns / KERNEL_BUDGET_NS
         row_count = self._new_row_count + max(1 - share, 0) * self.row_count
         if share > TURN_WINDOW_SHARE:
             row_count = min(row_count, self._new_row_count / share)

@@ -110,7 +110,7 @@ class HeraldCopier:
 
     def estimate_storage_ns(self, relay_round_trip_ns: int) -> int:
         """Return the time until a majority has stored a batch. Before the first one, the probes measure the disks."""
-        return self.latency.estimate_present_ns() or max(relay_round_trip_ns, self._probe_ns)
+        return self.latency.round_trip_ns or max(relay_round_trip_ns, self._probe_ns)
 
     def record_listed_count(self, shard: int, count: int) -> None:
         """Take `Grant.listed_herald_count`."""

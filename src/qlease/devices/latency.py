@@ -1,15 +1,12 @@
 """Estimates the round trip of one network path from its recent samples."""
 
 from collections import deque
-from itertools import islice
 
 from qlease.model.time_units import SECOND
 
 SAMPLE_COUNT = 32
 # The first samples may include a handshake, so the least one counts until there are this many.
 MIN_SAMPLE_COUNT = 6
-# This many slow samples in a row are more than one stall.
-SUSTAINED_SAMPLE_COUNT = 3
 MINIMUM_WINDOW_NS = 10 * SECOND
 
 
@@ -29,10 +26,6 @@ class RoundTripEstimator:
         self._samples_ns.append(max(sample_ns, 1))
         count = len(self._samples_ns)
         self.round_trip_ns = sorted(self._samples_ns)[(count - 1) // 2 if count >= MIN_SAMPLE_COUNT else 0]
-
-    def estimate_present_ns(self) -> int:
-        """Like `round_trip_ns`, but follow a rise before the median does."""
-        return max(self.round_trip_ns, min(islice(reversed(self._samples_ns), SUSTAINED_SAMPLE_COUNT), default=0))
 
 
 class MinimumRoundTrip:

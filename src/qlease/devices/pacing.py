@@ -61,7 +61,7 @@ class Pacing:
         lease_ns = compute_timeouts(testbed, settings).lease_ns
         self.max_wait_ns = min(compute_max_report_wait_ns(testbed, settings), lease_ns // 2)
         self.max_lead_ns = compute_max_lookahead_ns(testbed, settings) - MIN_BUFFER_NS
-        self.stall_ns = self._earlier_stall_ns = self.backlog_ns = self.lookahead_ns = 0
+        self.stall_ns = self._earlier_stall_ns = self.backlog_ns = self._child_backlog_ns = self.lookahead_ns = 0
         self._load = 0.0
         self.update_durations(0, 0, 1)
 
@@ -72,9 +72,11 @@ class Pacing:
         """Take the delay of a timer or a message, which is a stall as far as it exceeds the poll interval."""
         self.record_stall(duration_ns - self.poll_interval_ns)
 
-    def record_turn(self, duration_ns: int) -> None:
+    def record_turn(self, duration_ns: int, is_child: bool = False) -> None:
+        """No pause makes up for a child's long turns, so those may lengthen the lookahead beyond `max_wait_ns`."""
         self.backlog_ns = max(self.backlog_ns, BACKLOG_TURN_COUNT * duration_ns)
-        self.lookahead_ns = max(self.lookahead_ns, min(self.backlog_ns + self.stall_ns, self.max_wait_ns))
+        self._child_backlog_ns = max(self._child_backlog_ns, BACKLOG_TURN_COUNT * duration_ns * is_child)
+        self.lookahead_ns = max(self.lookahead_ns, min(self.backlog_ns + self.stall_ns, self._compute_limit_ns()))
 
     def allow_lead(self, lead_ns: int) -> int:
         """Return `lead_ns`, up to the limit that a lease sets, and leave a tick of the lookahead beyond it."""
@@ -89,6 +91,7 @@ class Pacing:
             int(kept_share ** (1 / LOADED_MEMORY_FACTOR) * self._earlier_stall_ns), int(kept_share * self.stall_ns)
         )
         self.stall_ns, self.backlog_ns = int(kept_share * self.stall_ns), int(kept_share * self.backlog_ns)
+        self._child_backlog_ns = int(kept_share * self._child_backlog_ns)
         self._load += (1 - kept_share) * (herald_count * SECOND / elapsed_ns / FULL_LOAD_HERALD_RATE - self._load)
         lead_ns = (
             path_ns + _HOLD_COUNT * self.min_tick_ns - self._hidden_hold_ns + min(self.stall_ns, MAX_LEAD_STALL_NS)
@@ -97,12 +100,15 @@ class Pacing:
         loaded_ns = round(min(self._load, 1) * (LOADED_LOOKAHEAD_NS + self._earlier_stall_ns))
         needed_ns = max(self._min_lookahead_ns, loaded_ns, 2 * (self.lead_ns + self._hidden_hold_ns) + self.stall_ns)
         needed_ns = max(needed_ns, self.backlog_ns + self.stall_ns)
-        self.lookahead_ns = min(needed_ns, max(self.max_wait_ns, self.lead_ns + MIN_BUFFER_NS))
+        self.lookahead_ns = min(needed_ns, self._compute_limit_ns())
         loaded_ns = min(loaded_ns, self.lookahead_ns)
         self.pause_lead_ns = max(self.lead_ns, loaded_ns // 2, loaded_ns - 2 * MAX_LOADED_TICK_NS)
         self.tick_ns = max(
             (self.lookahead_ns - self.lead_ns) // TICKS_PER_BUFFER, (loaded_ns - self.pause_lead_ns) // 2
         )
+        # Further parts within one turn of a child would only add to its messages.
+        child_turn_ns = min(self._child_backlog_ns // BACKLOG_TURN_COUNT, (self.lookahead_ns - self.pause_lead_ns) // 2)
+        self.tick_ns = max(self.tick_ns, child_turn_ns)
         interval_ns = min(round(POLL_INTERVAL_SHARE * (self.pause_lead_ns - self.lead_ns)), MAX_POLL_INTERVAL_NS)
         self.poll_interval_ns = interval_ns * (interval_ns > self.min_tick_ns)
 
@@ -116,3 +122,8 @@ class Pacing:
         self.lead_ns = self.pause_lead_ns = min(max(self.pause_lead_ns, lead_ns), self.max_lead_ns)
         self.lookahead_ns = max(self.lookahead_ns, self.lead_ns + MIN_BUFFER_NS)
         self.tick_ns = min(max(self.tick_ns, MIN_BUFFER_NS // TICKS_PER_BACKBONE_BUFFER), MIN_BUFFER_NS // 2)
+
+    def _compute_limit_ns(self) -> int:
+        """Return the longest lookahead."""
+        lead_ns = min(max(self.lead_ns, self._child_backlog_ns), self.max_lead_ns)
+        return max(self.max_wait_ns, lead_ns + MIN_BUFFER_NS)

@@ -127,6 +127,9 @@ class _WorkerMover:
         self._earliest_return_ticks: dict[str, int] = {}
         self._proposed_workers: dict[str, str] = {}
         self._move_ticks: dict[str, int] = {}
+        # By worker, the last tick in which it was busy or silent, and in which its home answered only after its move.
+        self._busy_ticks: dict[str, int] = {}
+        self._late_answer_ticks: dict[str, int] = {}
         # By worker, a count that rises in each tick in which it is disconnected, and falls in any other.
         self._disconnected_ticks: collections.Counter[str] = collections.Counter()
         # By such a worker, the last cause, and whether it was busy then.
@@ -151,6 +154,7 @@ class _WorkerMover:
     def record_silences(self, silence_reporters: Mapping[int, Set[int]]) -> None:
         for worker, shards in silence_reporters.items():
             self._silence_ticks[get_worker_name(worker)].update(dict.fromkeys(sorted(shards), self._tick))
+            self._busy_ticks[get_worker_name(worker)] = self._tick
 
     def record_cuts(self, cuts: Set[frozenset[int]]) -> None:
         """A dead or starting node explains the cuts of its workers."""
@@ -169,7 +173,10 @@ class _WorkerMover:
             self._record_life(node, self._tick)
             self._answer_ticks[node] = self._tick
             self._silent_probe_ticks.pop(node, None)
-            self._home_epochs[node] = get_owner(table.owners, node).epoch
+            self._home_epochs[node] = epoch = get_owner(table.owners, node).epoch
+            owner = get_owner(self._router.owners, node)
+            if self._proposed_workers.get(node, owner.node if epoch < owner.epoch else node) != node:
+                self._late_answer_ticks[node] = self._tick
 
     def announce_move(self, old_node: str, new_node: str) -> None:
         self._broadcast_tick = self._tick
@@ -210,9 +217,10 @@ class _WorkerMover:
         router = self._router
         self._tick += 1
         self._shard_leaders = shard_leaders
+        busy_indexes = {index for index, status in statuses.items() if status.busy_fraction > _MAX_IDLE_BUSY_FRACTION}
+        self._busy_ticks |= dict.fromkeys(map(get_worker_name, busy_indexes), self._tick)
         for index, cause in disconnected_workers.items():
-            is_busy = index in statuses and statuses[index].busy_fraction > _MAX_IDLE_BUSY_FRACTION
-            self._causes[get_worker_name(index)] = cause, is_busy
+            self._causes[get_worker_name(index)] = cause, index in busy_indexes
         self._update_disconnections(set(map(get_worker_name, disconnected_workers)))
         owners = {worker: router.owners[worker] for worker in router.owners if worker in self._heard_ticks}
         away = {worker: owner for worker, owner in owners.items() if owner.node != worker}
@@ -259,10 +267,20 @@ class _WorkerMover:
     def _return_workers(self, away: Mapping[str, Owner]) -> None:
         for worker, owner in away.items():
             return_tick = max(self._earliest_return_ticks.get(worker, 0), self._avoided_until_ticks.get(worker, 0))
+            return_tick = max(return_tick, self._compute_idle_tick(worker))
             if self._is_home_ready(worker) and (
                 self._is_dead(owner.node) or (self._tick >= return_tick and self._probe_home(worker, owner.node))
             ):
                 self._propose_move(worker, worker, "return")
+
+    def _compute_idle_tick(self, worker: str) -> int:
+        """Return the tick until which `worker` avoids a home that was only late.
+
+        A return would roll its programs back, and loading them again would make that home late again.
+        """
+        if (late_tick := self._late_answer_ticks.get(worker)) is None:
+            return 0
+        return min(max(self._busy_ticks.get(worker, 0), late_tick) + _ADOPTION_TICKS, late_tick + _FLAP_TICKS)
 
     def _probe_home(self, worker: str, node: str) -> bool:
         """Return whether the home of `worker` reaches the neighbors for whose sake it has moved to `node`."""
@@ -356,6 +374,7 @@ class _WorkerMover:
             previous = get_owner(self._router.owners, worker)
             if node == worker:
                 self._return_ticks[worker] = self._tick
+                self._late_answer_ticks.pop(worker, None)
             elif previous.node == worker:
                 self._lost_peers[worker] = self._cuts.required_peers.get(worker, set())
             self._home_probes.pop(worker, None)

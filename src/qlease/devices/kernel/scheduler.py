@@ -153,10 +153,15 @@ class Scheduler:
         self._memory.free_run(run)
         self._update_next_event()
 
+    def pause_until(self, time_ns: int) -> int:
+        """Pause the testbed so that no event precedes `time_ns`. Return the duration of that pause."""
+        if pause_ns := max(time_ns - self.next_event_ns, 0):
+            self._pause_kernel(pause_ns)
+        return pause_ns
+
     def advance(self, earliest_ns: int, horizon_ns: int, max_event_count: int) -> int:
         """Run events up to `horizon_ns`. Return the pause of the testbed that delays the first to `earliest_ns`."""
-        if pause_ns := max(earliest_ns - self.next_event_ns, 0):
-            self._pause_kernel(pause_ns)
+        pause_ns = self.pause_until(earliest_ns)
         self._counters["horizon_ns"] = horizon_ns - self.pause_ns
         # A return for lack of space restarts the count, which the growth of the arrays makes rare.
         for _ in range(2):

@@ -19,7 +19,6 @@ from qlease.devices.messages import BackbonePart, ChannelMessage, RunReady, Sche
 from qlease.devices.pacing import MAX_LEAD_STALL_NS
 from qlease.devices.region import tracing
 from qlease.devices.region.grouping import NO_ROWS, pack_groups, select_rows
-from qlease.devices.region.interrupted_waits import InterruptedWaits
 from qlease.devices.region.reporting import report_heralds
 from qlease.model.steps import Steps
 from qlease.protocol.reports import ReadyReport, RunPlan
@@ -72,7 +71,6 @@ class Controller(Generic[SchedulerT]):
             host.testbed, host.layout.settings, host.layout.processor_workers, seed, host.is_tracing
         )
         self.copier = HeraldCopier(host, worker)
-        self._interrupted_waits = InterruptedWaits(host, self.scheduler)
         self._children: dict[int, set[int]] = {}
         self._waiting: dict[int, WaitingRun] = {}
         # The waiting runs that are ready.
@@ -115,7 +113,7 @@ class Controller(Generic[SchedulerT]):
         round_trip_ns += self.copier.latency.round_trip_ns
         self._credits.set_window(worker, window.row_count, round_trip_ns)
         if parts:
-            self._pacing.record_turn(window.turn_ns)
+            self._pacing.record_turn(window.turn_ns, is_child=True)
             self._is_child_behind |= window.turn_ns > self._pacing.tick_ns
         for part in parts:
             self._credits.remove_part(worker, part)
@@ -127,11 +125,10 @@ class Controller(Generic[SchedulerT]):
 
     def apply_lease(self, run: Run) -> None:
         if run.number in self._started:
-            self.scheduler.set_lease(run.lease, self._events.real_ns + self._compute_lead_ns(run))
+            self.scheduler.set_lease(run.lease, self._prepare_input(run))
 
     def stop_run(self, run: int) -> None:
         del self._children[run]
-        self._interrupted_waits.stop_run(run, self._get_horizon_ns())
         self._loads.remove_run(run)
         self._waiting.pop(run, None)
         self._unleased_runs.pop(run, None)
@@ -171,9 +168,9 @@ class Controller(Generic[SchedulerT]):
     def record_turn(self, busy_ns: int) -> None:
         """Take the duration of a turn of the worker that has just ended."""
         self._relay_queue.busy_ns += busy_ns
-        self._idle_until_ns = max(self._idle_until_ns, self._events.real_ns) + round(
-            busy_ns * (1 / MAX_BUSY_FRACTION - 1)
-        )
+        # A longer turn has included a pause of the host.
+        idle_ns = round(min(busy_ns, self._pacing.max_wait_ns) * (1 / MAX_BUSY_FRACTION - 1))
+        self._idle_until_ns = max(self._idle_until_ns, self._events.real_ns) + idle_ns
 
     def _run_turn(self) -> None:
         host, events = self._host, self._events
@@ -194,7 +191,6 @@ class Controller(Generic[SchedulerT]):
         events.read_clock()
         kernel_ns = events.real_ns - start_ns
         self._herald_count += len(schedule.heralds)
-        self._interrupted_waits.record_steps(schedule.steps)
         self._report_heralds(schedule.heralds, start_ns - events.offset_ns)
         if host.is_tracing:
             traces = tracing.predict_heralds(host, schedule.heralds, self.scheduler.pause_ns)
@@ -254,9 +250,13 @@ class Controller(Generic[SchedulerT]):
         horizon_ns = min(self._get_horizon_ns(), self._events.real_ns + self._pacing.max_wait_ns)
         return horizon_ns - self._events.offset_ns < expires_ns
 
-    def _compute_lead_ns(self, run: Run) -> int:
-        """A rollback may show a path that is slower than measured."""
-        return self._pacing.lookahead_ns if run.epoch else self._pacing.pause_lead_ns
+    def _prepare_input(self, run: Run) -> int:
+        """Return the network time of an input to `run`. A rollback may show a path that is slower than measured.
+
+        The kernel first pauses for a stall that has passed its events, since a later pause would delay the input too.
+        """
+        self.scheduler.pause_until(self._events.real_ns)
+        return self._events.real_ns + (self._pacing.lookahead_ns if run.epoch else self._pacing.pause_lead_ns)
 
     def _queue_if_ready(self, run: Run) -> None:
         waiting = self._waiting[run.number]
@@ -273,14 +273,13 @@ class Controller(Generic[SchedulerT]):
         host, run, waiting = self._host, self._host.runs[number], self._waiting[number]
 
         def get_start_ns() -> int:
-            return max(self._events.real_ns + self._compute_lead_ns(run), waiting.ready_ns)
+            return max(self._prepare_input(run), waiting.ready_ns)
 
         yield from check_routes(waiting.plan)
         tables = yield from load_plan_in_steps(host.testbed, host.layout.settings, waiting.plan)
         yield from self.scheduler.load_run(tables, number, get_start_ns)
         del self._waiting[number]
         self._started.add(number)
-        self._interrupted_waits.start_run(waiting.plan)
         self.scheduler.set_lease(run.lease, get_start_ns())
 
     def _report_heralds(self, records: Records, start_ns: int) -> None:
