@@ -15,3 +15,10 @@ Two sources were rejected. One replica's restart, which the expected failure had
 The cost is one synced write for each start, and up to 3 s for a backup while a replica is down.
 
 Tests: `test_backups_show_the_outages_of_a_majority_and_no_other`, `test_restart_of_one_replica_proves_no_outage` and `test_unrecorded_exit_is_dated_at_the_end_of_the_replicas_own_log`.
+
+## After a second restore
+
+A tester restored twice from backups under load, and the audit reported the pairs that had been live in the first. A restore put the earlier events into the host's `logs`, which `collect.yml` does not take.
+It now copies them into the replica's directory too, so the playbooks of existing plans need no change.
+The tester's script still failed on busy cores: the restored shard had waited 3 s for the catalog's replicas to start. A restored replica now records its start when that wait ends.
+The tests are `test_collected_replicas_keep_the_outages_that_their_backup_has_brought` and the next.

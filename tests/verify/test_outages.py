@@ -2,12 +2,19 @@
 
 import asyncio
 import math
+import shutil
+from time import time as read_wall_clock
 
 import msgspec
 import pytest
 
 from qlease.cluster.directory import ClusterDirectory
-from qlease.cluster.node.process_events import record_process_start
+from qlease.cluster.node.process_events import (
+    PROCESS_EVENTS_FILE,
+    read_events,
+    record_process_start,
+    store_restored_events,
+)
 from qlease.model.time_units import SECOND
 from qlease.verify.audit.audit_records import read_outages
 from qlease.verify.simulation.outage_monitor import OutageMonitor
@@ -119,3 +126,22 @@ def test_unrecorded_exit_is_dated_at_the_end_of_the_replicas_own_log(tmp_path):
         asyncio.run(record_process_start(path, 1, None))
         asyncio.run(record_process_start(path, restarted_at, 7))
     assert read_outages(directory, 0, list("abc"), lambda: [3, 7, 51, 59])[1:] == [pytest.approx((7, 50))]
+
+
+def test_collected_replicas_keep_the_outages_that_their_backup_has_brought(tmp_path):
+    (directory := ClusterDirectory(tmp_path)).logs.mkdir()
+    names = [f"ledger-0-c{index}" for index in range(3)]
+    for name in names:
+        directory.get_log_file(name).write_text('{"time": 50, "message": "started"}\n')
+    for name in names[:2]:
+        (path := directory.get_node_directory(name)).mkdir(parents=True)
+        store_restored_events(path)
+    shutil.rmtree(directory.logs)
+    assert read_outages(directory, 0, names, lambda: [3, 7, 51]) == [(7, 50)]
+
+
+def test_restored_replica_starts_when_it_stops_waiting_for_the_other_groups(tmp_path):
+    before = read_wall_clock()
+    asyncio.run(record_process_start(tmp_path, 1, None, iter([True, False]).__next__))
+    (event,) = read_events(tmp_path / PROCESS_EVENTS_FILE)
+    assert event.time >= before

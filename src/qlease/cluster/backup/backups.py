@@ -35,7 +35,7 @@ from qlease.cluster.deployment.inventory import list_own_hosts, normalize_host_n
 from qlease.cluster.directory import LOST_AND_FOUND, ClusterDirectory, prepare_output_directory
 from qlease.cluster.handle import ClusterHandle
 from qlease.cluster.identity import IdentityChecker, claim_host_directory
-from qlease.cluster.node.process_events import GetProcessEvents, ProcessEvent, encode_events
+from qlease.cluster.node.process_events import GetProcessEvents, ProcessEvent, encode_events, store_restored_events
 from qlease.cluster.node.trace_file import mark_lost_trace
 from qlease.cluster.queries import query_nodes
 from qlease.cluster.stored_map import find_later_map, read_stored_map
@@ -146,6 +146,7 @@ def restore_backup(backup_path: Path, data_directory: Path, host: str | None = N
             claim_host_directory(restored, config)
             for source in sources:
                 _mark_restored(restored.get_node_directory(source), None)
+                store_restored_events(restored.get_node_directory(source))
             return sources
         for group in list_replica_groups(config.layout):
             source = next(name for name in group if name in sources)

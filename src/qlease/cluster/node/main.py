@@ -143,7 +143,10 @@ async def serve_node(
     await runner.network.listen(config.addresses[name].listen_host, config.addresses[name].port)
     logger.info("started", extra={"pid": os.getpid()})
     if is_replica and not config.is_local:
-        cleanup.callback(asyncio.create_task(record_process_start(data_directory, time.time(), last_entry_at)).cancel)
+        recording = record_process_start(
+            data_directory, time.time(), last_entry_at, lambda: storage.superblock.status == Status.RESTORED
+        )
+        cleanup.callback(asyncio.create_task(recording).cancel)
     cleanup.callback(asyncio.create_task(priorities.lower_session_share(name)).cancel)
     collection = collect_garbage_when_idle(has_placements=get_role(name) in ("catalog", "scheduler"))
     await _run_until_signal([runner.wait_for_failure(), collection, *coroutines])

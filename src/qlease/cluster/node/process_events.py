@@ -8,7 +8,7 @@ import contextlib
 import math
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Final, Literal
 
@@ -19,7 +19,10 @@ from qlease.protocol.layout import get_group_name
 from qlease.storage.file_system import sync_path
 
 PROCESS_EVENTS_FILE: Final = "processes-v1.jsonl"
+# Followed by the name of a member of the replica's group.
+RESTORED_EVENTS_PREFIX: Final = "processes-of-"
 RETRY_INTERVAL_S: Final = 1.0
+_RESTORE_POLL_INTERVAL_S: Final = 0.05
 
 
 class ProcessEvent(msgspec.Struct, frozen=True, order=True):
@@ -33,10 +36,16 @@ class GetProcessEvents(msgspec.Struct, frozen=True, tag=True):
     """A probe of a replica -> dict[str, list[ProcessEvent]]: what `read_group_events` returns."""
 
 
-async def record_process_start(node_directory: Path, started_at: float, last_entry_at: float | None) -> None:
+async def record_process_start(
+    node_directory: Path,
+    started_at: float,
+    last_entry_at: float | None,
+    is_restoring: Callable[[], bool] = lambda: False,
+) -> None:
     """Retry until the line is durable, because the replica would otherwise appear to have stayed down.
 
     An exit that no supervisor recorded is dated at `last_entry_at`, the end of the recovered log, if that is intact.
+    A restored replica counts as down while it `is_restoring`, because it then waits for those of the other groups.
     """
 
     def store_event() -> None:
@@ -46,6 +55,9 @@ async def record_process_start(node_directory: Path, started_at: float, last_ent
         _append_event(node_directory, ProcessEvent(started_at, "started"), os.O_CREAT | os.O_DSYNC)
         sync_path(node_directory)
 
+    while is_restoring():
+        started_at = time.time()
+        await asyncio.sleep(_RESTORE_POLL_INTERVAL_S)
     while True:
         with contextlib.suppress(OSError):
             return await asyncio.to_thread(store_event)
@@ -64,6 +76,12 @@ def read_group_events(node_directory: Path) -> dict[str, list[ProcessEvent]]:
     name, logs = node_directory.name, ClusterDirectory(node_directory.parent.parent).logs
     events = {path.stem: read_events(path) for path in logs.glob(f"{get_group_name(name)}-c*.log")}
     return events | {name: events.get(name, []) + read_events(node_directory / PROCESS_EVENTS_FILE)}
+
+
+def store_restored_events(node_directory: Path) -> None:
+    """Copy the events that a backup has brought into the replica's directory, which is all that `collect.yml` takes."""
+    for name, events in read_group_events(node_directory).items():
+        (node_directory / f"{RESTORED_EVENTS_PREFIX}{name}").write_bytes(encode_events(events))
 
 
 def read_events(path: Path) -> list[ProcessEvent]:

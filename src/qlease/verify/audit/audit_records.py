@@ -11,7 +11,7 @@ from typing import Any, Final
 import msgspec
 
 from qlease.cluster.directory import ClusterDirectory
-from qlease.cluster.node.process_events import PROCESS_EVENTS_FILE
+from qlease.cluster.node.process_events import PROCESS_EVENTS_FILE, RESTORED_EVENTS_PREFIX
 from qlease.model.errors import InvalidInputError
 from qlease.verify.audit.evidence import Outage
 from qlease.verify.history import ClientRecord
@@ -31,7 +31,7 @@ class ShardOutage(msgspec.Struct, frozen=True):
     end: float
 
 
-class _LogLine(msgspec.Struct):
+class _LogLine(msgspec.Struct, frozen=True):
     time: float
     message: str
     node_name: str | None = None
@@ -151,7 +151,8 @@ def _find_last_time(times: Sequence[float], before: float) -> float:
 
 def _read_replica_logs(directory: ClusterDirectory, name: str) -> list[_LogLine]:
     paths = directory.get_log_file(name), directory.get_node_directory(name) / PROCESS_EVENTS_FILE
-    return [line for path in paths for line in _read_log(path)]
+    restored_paths = directory.nodes.glob(f"*/{RESTORED_EVENTS_PREFIX}{name}")
+    return list(dict.fromkeys(line for path in (*paths, *restored_paths) for line in _read_log(path)))
 
 
 def _read_log(path: Path) -> Iterator[_LogLine]:
