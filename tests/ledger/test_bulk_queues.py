@@ -1,6 +1,6 @@
 from types import SimpleNamespace
 
-from qlease.ledger.leader.bulk_queues import READ_SLICE_NS, ReadQueue, WriteQueue
+from qlease.ledger.leader.bulk_queues import ReadQueue, WriteQueue
 from qlease.model.program import Submission
 from qlease.model.settings import Settings
 from qlease.protocol.blobs import BATCH_COST
@@ -8,6 +8,8 @@ from qlease.protocol.pacing import compute_lease_window
 from qlease.runtime.rpc.requests import Reply
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.analysis.circuits import HEADER, TESTBED
+
+READ_SLICE_NS = 2_000_000
 
 
 def build_reply(request_id):
@@ -27,12 +29,12 @@ def test_reads_run_in_slices_and_a_light_user_passes_a_backlog():
 
     for request_id in [*range(100), *range(100)]:
         add_read("heavy", request_id)
-    assert queue.advance() == queue.advance() == 2 * READ_SLICE_NS
+    assert queue.advance(READ_SLICE_NS) == queue.advance(READ_SLICE_NS) == 2 * READ_SLICE_NS
     assert served == ["heavy"] * 2
     add_read("light", 100)
     while len(queue.list_replies()):
         clock.now_ns += READ_SLICE_NS
-        queue.advance()
+        queue.advance(READ_SLICE_NS)
     assert served.index("light") <= 3 and served.count("heavy") == 100
 
 

@@ -208,7 +208,9 @@ class CatalogLeader:
         congested = [
             shard.index
             for shard in (shards if include_congested else ())
-            if shard.index in indexes or any(item.deferred_ns > _MAX_DEFERRAL_NS for item in shard.programs.values())
+            if shard.index in indexes
+            or (shard.status is not None and shard.status.memory.backlogs_s)
+            or any(item.deferred_ns > _MAX_DEFERRAL_NS for item in shard.programs.values())
         ]
         return next((avoided for avoided in (congested, indexes) if 0 < len(avoided) < len(shards)), [])
 

@@ -155,6 +155,8 @@ class LedgerService(ReplicatedService):
         self._commit_latency = CommitLatency(environment)
         # After a restart of the whole shard, a replica that still had to do this could win the election.
         self.replica.replay_log()
+        self.state.report_stopwatch.reset()
+        self.state.report_stopwatch.read_clock = environment.read_clock
         self._layout_guard = LayoutGuard(layout)
         self._layout_guard.check_history(self.state.layouts.history)
         self._map = ClusterMap(0, layout.origin or layout)
@@ -301,6 +303,7 @@ class LedgerService(ReplicatedService):
         assert self._leases is not None and self.archive_leader is not None
         now_ns = self.environment.read_clock()
         due_ns = self._leases.advance()
+        self._writes.set_paused(self._leases.is_recovering)
         if self.replica.applied_index != self._polled_index or now_ns - self._polled_ns >= POLL_INTERVAL_NS:
             self._polled_index, self._polled_ns = self.replica.applied_index, now_ns
             self._long_polls.answer_ready_polls()
@@ -308,7 +311,7 @@ class LedgerService(ReplicatedService):
                 # Each entry deletes some of it.
                 self.replica.read(lambda: None)
         due_ns = min(due_ns, self.archive_leader.runner.advance())
-        due_ns = min(due_ns, self._long_polls.answer_expired_polls(now_ns), self._reads.advance())
+        due_ns = min(due_ns, self._long_polls.answer_expired_polls(now_ns), self._reads.advance(self.step_slice_ns))
         return min(due_ns, self._polled_ns + POLL_INTERVAL_NS) if self._long_polls else due_ns
 
     def handle_request(self, request: Request, reply: Reply) -> None:

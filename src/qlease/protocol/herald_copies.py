@@ -22,6 +22,8 @@ from qlease.protocol.reports import LeaderTerm, SeenHistory
 
 FIRST_HERALD_NUMBER: Final = 1
 PUSH_INTERVAL_NS: Final = 100 * MILLISECOND
+# While a controller learns that its shard lists heralds, its reports arrive, and pushes would only slow the leader.
+SETTLED_PUSH_DELAY_NS: Final = 500 * MILLISECOND
 MAX_RESPONSE_BYTES: Final = 256 << 10
 # A push goes to every replica, and each passes it on to the leader.
 _MAX_PUSH_BYTES: Final = 32 << 10
@@ -218,8 +220,10 @@ class HeraldStore:
 
     def remove_copies(self, shard: int, incarnation: int, numbers: list[int]) -> None:
         if (stored := self._copies.get((shard, incarnation))) is not None:
-            stored.items = {key: item for key, item in stored.items.items() if _is_missing(item[0], numbers)}
-            if not stored.items:
+            items = {key: item for key, item in stored.items.items() if _is_missing(item[0], numbers)}
+            if len(items) < len(stored.items):
+                stored.items, stored.push_ns = items, self._environment.read_clock() + SETTLED_PUSH_DELAY_NS
+            if not items:
                 del self._copies[shard, incarnation]
 
     def answer_query(self, query: HeraldQuery) -> list[HeraldResponse]:

@@ -45,6 +45,8 @@ class Election:
         # Why this replica campaigns, or would.
         self.cause: ElectionCause = "start"
         self.extender = LogExtender(member)
+        # From this time on, the likely successor of a loaded leader applies its log instead of waiting for a delta.
+        self.preparation_ns = NEVER
         self._member = member
         self._request: VoteRequest | None = None
         # The vote whose timer has expired, with its grants. Slow disks may still complete it during the next pre-vote.
@@ -78,6 +80,8 @@ class Election:
         self.cause = "silence"
         self._disk_wait_start_ns = self._diagnosis_ns = NEVER
         self._leader_valid_ns = now_ns + grace_ns + self._member.election_timeout_ns * 2 // 3
+        is_successor = grace_ns > 0 and self._member.load.is_loaded(now_ns) and self._get_rank(leader) == 0
+        self.preparation_ns = now_ns + self._member.election_timeout_ns if is_successor else NEVER
         # This replica still supports the campaign of one that does not stall.
         self._deadline_ns = now_ns + max(grace_ns, self._member.compute_stall_grace_ns()) + self._draw_timeout(leader)
 

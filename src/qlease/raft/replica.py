@@ -141,13 +141,13 @@ class Replica(Member):
         command: bytes,
         on_applied: Callable[[object], None] | None = None,
         on_abort: Callable[[], None] | None = None,
-        cost: int = 0,
+        cost: float = 0,
     ) -> None:
         """Replicate `command` and call exactly one of the callbacks.
 
         `on_applied` gets the result of `apply`, after the entry has finished. `on_abort` means that this replica does
-        not lead, or has stopped leading; the command may still commit. A command that is slow to apply for its size
-        counts as `cost` bytes of its entry.
+        not lead, or has stopped leading; the command may still commit. A command that is slow to apply has a `cost`,
+        and several share an entry only while those sum to at most 1.
         """
         self._submit(Proposal(command, on_applied, on_abort, cost))
 
@@ -393,7 +393,7 @@ class Replica(Member):
                     byte_count = log.count_bytes(delta.base_index, delta.index)
                     self.load.add_apply_time(start_ns, delta.apply_time_ns, byte_count)
                     return applier.applied_index < log.applicable_index
-                if deltas.is_waiting(start_ns):
+                if deltas.is_waiting(start_ns) and start_ns < self._election.preparation_ns:
                     return False
             index, entry_start_ns = applier.applied_index + 1, self.environment.read_clock()
             results = applier.apply_entry(log.get_entry(index))
@@ -423,11 +423,10 @@ class Replica(Member):
     def _advance_deltas(self, now_ns: int) -> int:
         if self._leader is not None and self._leader.deltas is not None:
             return self._leader.deltas.advance(now_ns)
-        deltas = self._deltas
-        is_waiting = deltas is not None and deltas.get_deadline_ns() > now_ns
-        return (
-            deltas.get_deadline_ns() if deltas and is_waiting and self.applied_index < self.log.commit_index else NEVER
-        )
+        if self._deltas is None or self.applied_index >= self.log.commit_index:
+            return NEVER
+        due_ns = min(self._deltas.get_deadline_ns(), self._election.preparation_ns)
+        return due_ns if due_ns > now_ns else NEVER
 
     def _advance_snapshot(self, now_ns: int) -> None:
         if not self._snapshotter.is_due():

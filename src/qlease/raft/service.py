@@ -24,6 +24,8 @@ from qlease.storage.replica_storage import Storage
 
 # Requests take this much of a step. The rest of a burst waits, so that it delays no vote, lease or report.
 REQUEST_SLICE_NS: Final = 2 * MILLISECOND
+# A fixed slice would starve them on a slow host, so it is at least the last step's other work divided by this.
+REQUEST_SHARE_DIVISOR: Final = 3
 # A request beyond this many is dropped, and its caller sends it again.
 MAX_WAITING_REQUESTS: Final = 20_000
 
@@ -113,7 +115,7 @@ class ReplicatedService:
         # Keyed by sender and request ID, so that retransmissions do not multiply a backlog.
         self._waiting_requests: OrderedDict[tuple[str, int], tuple[object, Reply]] = OrderedDict()
         self.request_slice_ns = REQUEST_SLICE_NS
-        self._request_budget_ns = REQUEST_SLICE_NS
+        self.step_slice_ns = self._request_budget_ns = REQUEST_SLICE_NS
 
     def handle_request(self, request: Any, reply: Reply) -> None:
         """Serve one request on the leader. A raised `QleaseError` fails the reply."""
@@ -190,8 +192,11 @@ class ReplicatedService:
 
     def advance(self) -> int:
         self._route_waiting_requests()
-        self._request_budget_ns = self.request_slice_ns
+        start_ns = self.environment.read_clock()
         due_ns = self.replica.advance()
+        # The limit keeps a pause of the process out of the slice.
+        duration_ns = min(self.environment.read_clock() - start_ns, self.replica.election_timeout_ns // 2)
+        self.step_slice_ns = self._request_budget_ns = max(self.request_slice_ns, duration_ns // REQUEST_SHARE_DIVISOR)
         if self._waiting_requests:
             due_ns = self.environment.read_clock()
         self._report_leadership()

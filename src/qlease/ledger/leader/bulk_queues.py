@@ -5,13 +5,12 @@ from collections.abc import Callable
 from typing import Final, NamedTuple
 
 from qlease.model.fair_share import FairQueue
-from qlease.model.time_units import MICROSECOND, MILLISECOND
+from qlease.model.time_units import MICROSECOND
 from qlease.protocol.blobs import BATCH_COST
 from qlease.protocol.node import Environment
 from qlease.runtime.rpc.requests import Reply
 from qlease.storage.job_queue import NEVER
 
-READ_SLICE_NS: Final = 2 * MILLISECOND
 # A read is charged this much at first, and its measured duration afterwards.
 READ_ESTIMATE_NS: Final = 50 * MICROSECOND
 # No write starts while proposed writes of this cost are not applied. That bounds the work of one log entry.
@@ -46,7 +45,7 @@ class _RequestQueue:
 
 
 class ReadQueue(_RequestQueue):
-    """Runs reads in slices of `READ_SLICE_NS`. While there is a backlog, they get half of the leader's time."""
+    """Runs reads in slices. While there is a backlog, they get up to half of the leader's time."""
 
     def __init__(self, environment: Environment) -> None:
         super().__init__()
@@ -57,13 +56,13 @@ class ReadQueue(_RequestQueue):
         """Queue `action`, which answers `reply`. Administrators, whose `user` is None, share one account."""
         self._push_work(_Work(user or "", reply, action, READ_ESTIMATE_NS))
 
-    def advance(self) -> int:
+    def advance(self, slice_ns: int) -> int:
         if not self._keys:
             return NEVER
         start_ns = now_ns = self._read_clock()
         if start_ns < self._resume_ns:
             return self._resume_ns
-        while now_ns - start_ns < READ_SLICE_NS:
+        while now_ns - start_ns < slice_ns:
             if (work := self._queue.pop_item()) is None:
                 return NEVER
             self._forget_work(work)
@@ -71,7 +70,7 @@ class ReadQueue(_RequestQueue):
             previous_ns, now_ns = now_ns, self._read_clock()
             self._queue.charge_user(work.user, max(now_ns - previous_ns - work.cost, 0))
         # The limit keeps a pause of the process out of the delay.
-        self._resume_ns = now_ns + min(now_ns - start_ns, 4 * READ_SLICE_NS)
+        self._resume_ns = now_ns + min(now_ns - start_ns, 4 * slice_ns)
         return self._resume_ns
 
 
@@ -82,15 +81,21 @@ class WriteQueue(_RequestQueue):
         super().__init__()
         self._after_barrier = after_barrier
         self._proposed_costs: Counter[str] = Counter()
+        self._is_paused = False
 
     def add_write(self, user: str, reply: Reply, action: Callable[[], None], cost: int) -> None:
         """Run `action`, which proposes commands of `cost` in the units of `protocol.blobs`, now or later."""
         self._push_work(_Work(user, reply, action, cost))
         self._start_writes()
 
+    def set_paused(self, is_paused: bool) -> None:
+        was_paused, self._is_paused = self._is_paused, is_paused
+        if was_paused:
+            self._start_writes()
+
     def _start_writes(self) -> None:
         costs = self._proposed_costs
-        while self._queue and costs.total() < MAX_WRITE_COST:
+        while self._queue and not self._is_paused and costs.total() < MAX_WRITE_COST:
             if (work := self._queue.pop_item(lambda user: costs[user] < MAX_USER_WRITE_COST)) is None:
                 return
             self._start_write(work)

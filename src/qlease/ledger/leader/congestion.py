@@ -8,10 +8,9 @@ logged window.
 P5 does not depend on this module. It prevents the rollbacks with which the sweep would otherwise keep that promise.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable
 from typing import Final
 
+from qlease.ledger.leader.batching import MIN_EFFICIENT_BATCH_BYTES
 from qlease.ledger.state.program import Program
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND
@@ -27,8 +26,6 @@ MIN_SERVED_SHARE: Final = 0.7
 # After n of these periods the window has doubled n * n times. After the last one, only the committed leases limit it.
 GROWTH_PERIOD_NS: Final = 2000 * MILLISECOND
 GROWTH_PERIOD_COUNT: Final = 3
-# The periods are this many times longer while the leader's steps are so slow that it would see a backlog too late.
-SATURATED_SLOWDOWN: Final = 4
 OVERLOAD_CLOSE_COUNT: Final = 3
 # A run starts only if each would have this much of the window.
 MIN_BYTES_PER_RUN: Final = 32 << 10
@@ -46,6 +43,8 @@ class CongestionWindow:
         )
         # The time at which the present backlog began, and the bytes that were applied by then.
         self._backlog_start: tuple[int, int] | None = None
+        # The same for the present cycle of a saturated leader.
+        self._cycle_start = 0, 0
         self._updated_ns: int | None = None
         self._initial_bytes, self._period_count = float(byte_count or 0), 0.0
         self.is_closed = False
@@ -87,11 +86,15 @@ class CongestionWindow:
             self.byte_count = min(served_bytes, max(decreased_bytes, MIN_SERVED_SHARE * served_bytes))
             self._initial_bytes, self._period_count = self.byte_count, 0.0
             self._close_count += 1
+        elif is_saturated:
+            self._shrink_window(now_ns, applied_bytes)
         elif self.byte_count is not None:
-            self._period_count += elapsed_ns / self._growth_period_ns / (SATURATED_SLOWDOWN if is_saturated else 1)
+            self._period_count += elapsed_ns / self._growth_period_ns
             period_count = self._period_count
             self._close_count *= period_count < 1
             self.byte_count = self._initial_bytes * 2**period_count**2 if period_count < GROWTH_PERIOD_COUNT else None
+        if was_closed or not is_saturated:
+            self._cycle_start = now_ns, applied_bytes
         self._backlog_start, self.is_closed = None, False
         return was_closed
 
@@ -106,14 +109,12 @@ class CongestionWindow:
         window = int(self.byte_count / run_count * demand.operation_count / program_bytes) + 1
         return min(record.rank_limit, record.progress.committed_count + window)
 
-
-def estimate_backlogs_s(programs: Iterable[Program], bytes_per_s: float) -> dict[str, float]:
-    """Return by user the time in which a leader applies the reports of the uncommitted operations of `programs`."""
-    backlogs_s: defaultdict[str, float] = defaultdict(float)
-    for program in programs:
-        if program.is_executing:
-            demand, record = program.compiled.demand, program.record
-            program_bytes = estimate_report_bytes(demand.operation_count, demand.remote_operation_count)
-            share = 1 - record.progress.committed_count / max(demand.operation_count, 1)
-            backlogs_s[record.user] += share * program_bytes / bytes_per_s
-    return dict(backlogs_s)
+    def _shrink_window(self, now_ns: int, applied_bytes: int) -> None:
+        """Once per cycle, grant less than was served. Below an efficient batch, that would free almost no time."""
+        start_ns, start_bytes = self._cycle_start
+        if now_ns - start_ns >= self._cycle_ns:
+            served_bytes = (applied_bytes - start_bytes) * self._cycle_ns / (now_ns - start_ns)
+            decreased_bytes = max(DECREASE_FACTOR * served_bytes, MIN_EFFICIENT_BATCH_BYTES)
+            self.byte_count = self._initial_bytes = min(self.byte_count or decreased_bytes, decreased_bytes)
+            self._cycle_start, self._period_count = (now_ns, applied_bytes), 0.0
+            self._close_count = OVERLOAD_CLOSE_COUNT

@@ -1,5 +1,8 @@
 """Fetches from the relays the heralds that a controller is late to report, so that they are listed in time for P5.
 
+A controller whose reports have arrived and only wait for the leader is not late. Fetching their heralds again from
+each relay would slow that leader further, so it takes them from those reports instead.
+
 Once a majority of the relays has answered, the shard has every herald up to the query, and the controller's lag ends
 only the runs with an overdue pair. The same answers close the runs of a finished program whose worker never reports.
 """
@@ -10,6 +13,7 @@ from typing import Final
 
 import numpy as np
 
+from qlease.ledger.leader.report_queue import ReportQueue
 from qlease.ledger.state.commands import CloseRuns, ConfirmHeralds, ListHeralds, encode_command
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.tables import REPORT_ROW
@@ -30,6 +34,7 @@ from qlease.protocol.layout import Layout
 from qlease.protocol.node import Environment, Kind, encode_payload
 from qlease.protocol.quorum import count_majority
 from qlease.protocol.relay_choice import list_candidates
+from qlease.protocol.report_codec import ROW, decode_report
 from qlease.protocol.reports import LeaderTerm
 from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.raft.replica import Replica
@@ -94,8 +99,38 @@ class HeraldRecovery:
         self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
         # By worker, its incarnation and the log time at which this leader first saw that.
         self._incarnations: dict[int, tuple[int, int]] = {}
+        # By controller: the incarnation and `WorkerRecord.complete_us` of its last queued report, and the latter up to
+        # which `list_queued_heralds` has proposed its heralds.
+        self._received: dict[int, tuple[int, int]] = {}
+        self._extracted_us = Counter[int]()
         # By incarnation that a finished program waits for, each holder's latest `HeraldConfirmation.before_us`.
         self._closing_confirmations: dict[int, Counter[str]] = {}
+
+    def record_report(self, worker: int, payload: bytes, now_us: int) -> None:
+        """Note how far the heralds of `worker` are complete with this report, which the leader has queued."""
+        if worker in self._list_controllers() and (report := decode_report(payload)).complete_us is not None:
+            self._received[worker] = report.incarnation, min(report.complete_us + report.offset_us, now_us)
+
+    def list_queued_heralds(self, now_us: int, sweep_ns: int, queue: ReportQueue) -> None:
+        """Let the heralds of the controllers that lag only by the backlog in `queue` overtake it."""
+        state, before_us = self._state, now_us - (sweep_ns - QUERY_LEAD_NS) // 1000
+        for worker, (incarnation, received_us) in sorted(self._received.items()):
+            if max(state.record.workers[worker].complete_us, self._extracted_us[worker]) >= min(before_us, received_us):
+                continue
+            self._extracted_us[worker], tables = received_us, []
+            command, known_numbers = ListHeralds(worker, incarnation, [], b""), self._merge_numbers(worker, incarnation)
+            for report in map(decode_report, queue.list_payloads(worker)):
+                offset = 0
+                for start, stop in report.herald_ranges if report.incarnation == incarnation else ():
+                    command.herald_ranges += list_missing_ranges(known_numbers, start, stop)
+                    rows = report.rows[offset : offset + ROW.size * (stop - start)]
+                    tables.append(take_new_rows(known_numbers, start, rows))
+                    offset += len(rows)
+            if command.herald_ranges:
+                command.rows = b"".join(tables)
+                self._replica.propose(encode_command(command))
+            if state.layout.protocol_version >= RELEASE_0_8_VERSION:
+                self._replica.propose(encode_command(ConfirmHeralds(worker, incarnation, received_us)))
 
     def send_queries(self, now_us: int, sweep_ns: int) -> None:
         """Ask for the heralds of the late controllers whose query is due at log time `now_us`."""
@@ -279,6 +314,7 @@ class HeraldRecovery:
         """
         workers, late_workers = self._state.record.workers, set[int]()
         lagging_workers = {index for index, worker in workers.items() if worker.complete_us < before_us}
+        lagging_workers -= {index for index, (_, time_us) in self._received.items() if time_us >= before_us}
         for index, worker in workers.items():
             if index not in self._incarnations or self._incarnations[index][0] != worker.incarnation:
                 self._incarnations[index] = worker.incarnation, now_us

@@ -13,17 +13,18 @@ from itertools import takewhile
 import msgspec
 
 from qlease.ledger.finality import CATCH_UP_NS, compute_timeouts
-from qlease.ledger.leader.batching import COST_WINDOW_BYTES, ReportBatcher
-from qlease.ledger.leader.congestion import CongestionWindow, estimate_backlogs_s
+from qlease.ledger.leader.batching import ReportBatcher
+from qlease.ledger.leader.congestion import CongestionWindow
 from qlease.ledger.leader.herald_recovery import HeraldRecovery
 from qlease.ledger.leader.plan_pieces import has_capacity, select_pieces
 from qlease.ledger.leader.run_plans import PlanBuilder, build_lease
+from qlease.ledger.leader.saturation import SaturationMeter
 from qlease.ledger.leader.stalls import StallGuard
 from qlease.ledger.state.clock_offset import NetworkLag, limit_report_times
 from qlease.ledger.state.commands import PostponeStall, SetIncarnation, StartTerm, Sweep, encode_command
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.state.program import Program
-from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND, SECOND
+from qlease.model.time_units import CLOCK_DRIFT_DIVISOR, MILLISECOND
 from qlease.protocol.herald_copies import HeraldStore, count_leading_heralds
 from qlease.protocol.layout import get_worker_name
 from qlease.protocol.ledger_api import WorkerStatus
@@ -72,7 +73,7 @@ class _Contact:
         # The same for the log index of the last grant that it has received.
         self.seen_index = self.grant_lag_ns = 0
         self.renewal_due_ns = 0
-        self.is_proposing = False
+        self.is_proposing = self.is_leased = False
         # The incarnation that has seen more than this leader, and the same once this leader is known not to be deposed.
         self.ignored_incarnation = self.obsolete_incarnation = 0
         # Reports wait for the first heartbeat, which shows that their run numbers are not those of lost entries.
@@ -117,10 +118,11 @@ class LeaseService:
         self._load_layout()
         self.batcher = ReportBatcher(environment, replica, state)
         self.window = CongestionWindow(state.testbed, state.record.window_bytes or None)
-        replica.propose(encode_command(self._build_sweep(self._timeouts.report_ns)))
+        self._saturation = SaturationMeter(state.testbed)
         self._started_ns = self._caught_up_ns = self._ticked_ns
         self._first_run = state.next_run
         self._term = LeaderTerm(replica.applied_index, replica.read_log_time())
+        replica.propose(encode_command(self._build_sweep(self._timeouts.report_ns)))
         self.recovery = HeraldRecovery(environment, state, heralds, replica, self._term)
         state.changed_workers.update(worker for program in state.programs.values() for worker in program.workers)
         for program in list(state.programs.values()):
@@ -134,6 +136,16 @@ class LeaseService:
         self._sweep_timeout_ns = timeouts.sweep_ns
         self._stall_guard = StallGuard(state.testbed, self._count_link_heralds)
         self._replica.propose(encode_command(StartTerm(timeouts.report_ns // 1000, has_herald_numbers=True)))
+
+    @property
+    def is_recovering(self) -> bool:
+        """Whether a loaded shard's new leader still has to apply the reports of its election, which are nearly late."""
+        now_ns = self._environment.read_clock()
+        if now_ns - self._started_ns >= self._timeouts.sweep_ns or not self._replica.load.is_loaded(now_ns):
+            return False
+        workers, started_us = self._state.record.workers, self._term.time_ns // 1000 - MAX_REPORT_INTERVAL_NS // 1000
+        controllers = {program.controller for program in self._state.live_runs.values()}
+        return any(workers[index].complete_us < started_us for index in controllers & workers.keys())
 
     def list_statuses(self, omitted_workers: frozenset[int]) -> dict[int, WorkerStatus]:
         contacts, worker_count = self._contacts.items(), self._state.layout.worker_count
@@ -151,10 +163,8 @@ class LeaseService:
         return {run for status in self.list_statuses(frozenset()).values() for run in status.busy_runs}
 
     def estimate_backlogs_s(self) -> dict[str, float]:
-        """Return `MemoryStatus.backlogs_s`. Without a limited window, the links and not this leader set the pace."""
-        if not self.window.is_overloaded or not (cost_ns := self.batcher.apply_cost.estimate_ns(COST_WINDOW_BYTES)):
-            return {}
-        return estimate_backlogs_s(self._state.programs.values(), COST_WINDOW_BYTES * SECOND / cost_ns)
+        """Return `MemoryStatus.backlogs_s`, which is empty while the links and not this leader set the pace."""
+        return self._saturation.estimate_backlogs_s(self._state.programs.values() if self.window.is_overloaded else ())
 
     def list_silent_workers(self) -> list[int]:
         """Return the workers that send nothing or no reports, and those that no grant reaches."""
@@ -195,6 +205,8 @@ class LeaseService:
             payload = limit_report_times(payload, self._replica.read_log_time() // 1000)
         contact.proposed_sequences[header.incarnation] = header.sequence
         self.batcher.queue.push_report(header.worker, payload)
+        if header.incarnation == record.incarnation:
+            self.recovery.record_report(header.worker, payload, self._replica.read_log_time() // 1000)
         if contact.early_reports:
             reports, contact.early_reports = contact.early_reports, {}
             for _, early_payload in sorted(reports.items()):
@@ -245,7 +257,7 @@ class LeaseService:
             self._load_layout()
         self._plans.scan_chunk()
         self.batcher.record_commit()
-        batcher, is_saturated = self.batcher, self._replica.load_grace_ns >= self._timeouts.max_grace_ns > 0
+        batcher, is_saturated = self.batcher, self._saturation.is_saturated
         if self.window.update_window(
             now_ns, batcher.has_backlog, batcher.applied_bytes, is_saturated, batcher.backlog_ns
         ):
@@ -260,6 +272,8 @@ class LeaseService:
             # A stall of this process must not count as a worker's silence.
             stall_ns = max(elapsed_ns - 2 * TICK_NS, 0)
             self._caught_up_ns = max(self._caught_up_ns, now_ns + min(stall_ns, CATCH_UP_NS))
+            delay_ns = elapsed_ns - TICK_NS if self._programs_by_worker else 0
+            self._saturation.add_tick(elapsed_ns, delay_ns, batcher.applied_bytes)
             self._tick(now_ns, elapsed_ns - stall_ns)
             self._ticked_ns = now_ns
         if now_ns >= self._get_batch_due_ns():
@@ -273,7 +287,8 @@ class LeaseService:
 
     def _build_sweep(self, timeout_ns: int) -> Sweep:
         """Pages can wait, and those of a mass rollback would stall a slow leader for longer than an election."""
-        page_limit = 0 if self.window.is_closed else SLOW_PAGE_LIMIT if self._replica.load_grace_ns else None
+        is_behind = self.window.is_closed or self.is_recovering
+        page_limit = 0 if is_behind else SLOW_PAGE_LIMIT if self._replica.load_grace_ns else None
         window_bytes = None if self.window.byte_count is None else int(self.window.byte_count) + 1
         return Sweep(timeout_ns // 1000, self.window.run_limit, page_limit, window_bytes)
 
@@ -300,6 +315,8 @@ class LeaseService:
     def _get_batch_due_ns(self) -> int:
         """Timeouts and renewals follow log time, which only an entry advances. So a batch may have no report."""
         batcher = self.batcher
+        if batcher.is_waiting:
+            return NEVER
         if batcher.due_ns is not None:
             return batcher.due_ns
         if self._programs_by_worker:
@@ -312,7 +329,7 @@ class LeaseService:
         for run in self._state.extended_runs:
             program = self._state.live_runs[run]
             is_frequent = now_ns - self._extended_ns.get(run, now_ns) < 2 * self._renewal_interval_ns
-            if is_frequent or program.compiled.demand.barrier_ns:
+            if is_frequent or program.executions.has_barriers:
                 workers += program.workers
             self._extended_ns[run] = now_ns
         self._state.extended_runs.clear()
@@ -325,6 +342,9 @@ class LeaseService:
 
     def _is_silent(self, contact: _Contact) -> bool:
         return contact.silence_ns > self._worker_timeout_ns + contact.pause_ns
+
+    def _is_leased(self, worker: int) -> bool:
+        return any(program.record.run is not None for program in self._programs_by_worker[worker])
 
     def _index_programs(self) -> None:
         live_runs = self._state.live_runs
@@ -348,6 +368,10 @@ class LeaseService:
             self._index_programs()
         for worker in self._programs_by_worker:
             contact = self._get_contact(worker)
+            # A worker without leases owes no heartbeat, so its first lease restarts the count.
+            was_leased, contact.is_leased = contact.is_leased, self._is_leased(worker)
+            if contact.is_leased and not was_leased and not self._is_silent(contact):
+                contact.silence_ns = 0
             contact.silence_ns += elapsed_ns
             self._update_lags(worker, contact, elapsed_ns)
             if self._is_silent(contact):
@@ -358,7 +382,11 @@ class LeaseService:
             if now_ns >= contact.renewal_due_ns:
                 self._send_grant(worker, now_ns)
         sweep_ns = self._sweep_timeout_ns - self._compute_lifetime_shortfall_ns()
-        self.recovery.send_queries(self._replica.read_log_time() // 1000, sweep_ns)
+        log_time_us = self._replica.read_log_time() // 1000
+        if self.batcher.has_backlog:
+            self.recovery.list_queued_heralds(log_time_us, sweep_ns, self.batcher.queue)
+        # The reports that arrived during a long step are not read yet.
+        self.recovery.send_queries(log_time_us, sweep_ns + max(self._caught_up_ns - now_ns, 0))
         if now_ns >= self._stall_check_ns:
             self._stall_check_ns = now_ns + STALL_CHECK_INTERVAL_NS
             self._update_pacing()
@@ -379,7 +407,7 @@ class LeaseService:
         return sum(status.link_herald_counts.get(link, 0) for status in statuses if status)
 
     def _update_lags(self, worker: int, contact: _Contact, elapsed_ns: int) -> None:
-        if any(program.record.run is not None for program in self._programs_by_worker[worker]):
+        if contact.is_leased:
             contact.report_lag_ns += elapsed_ns
             contact.grant_lag_ns += elapsed_ns
         record = self._state.record.workers.get(worker)

@@ -39,6 +39,9 @@ class ReportQueue:
         self._reports.setdefault(worker, deque()).append(report)
         self.byte_count += report.byte_count
 
+    def list_payloads(self, worker: int) -> list[bytes]:
+        return [report.payload for report in self._reports.get(worker, ())]
+
     def pop_report(self) -> QueuedReport:
         worker, reports = self._reports.popitem(last=False)
         report = reports.popleft()

@@ -14,6 +14,7 @@ from qlease.ledger.state.layouts import ShardLayouts
 from qlease.ledger.state.program import Program
 from qlease.ledger.state.progress import encode_states
 from qlease.ledger.state.records import JoinRecord
+from qlease.ledger.state.stopwatch import Stopwatch
 from qlease.ledger.state.validation import ReportValidator
 from qlease.ledger.tables import (
     HOP_ROW,
@@ -41,7 +42,8 @@ class ReportJoiner:
     A join commits nothing of a run with an invalid report. It adds the reason to `defects`, which the caller empties.
     """
 
-    def __init__(self, record: JoinRecord, layouts: ShardLayouts) -> None:
+    def __init__(self, record: JoinRecord, layouts: ShardLayouts, stopwatch: Stopwatch) -> None:
+        self._stopwatch = stopwatch
         self._layouts = layouts
         self._record = record
         self._frontier = Frontier(record)
@@ -94,14 +96,19 @@ class ReportJoiner:
             self._backdate_revoked_heralds if is_backdating else partial(self.list_revoked_heralds, now_us=now_us)
         )
         has_brief_aborts = self._layouts.get_device_view().layout.protocol_version >= RELEASE_0_8_VERSION
-        if len((discards := table.merge_rows(frontier.live_runs, now_us, take_revoked, has_brief_aborts)).heralds):
-            (self._list_format4_discards if is_backdating else self._list_discards)(discards, now_us)
+        with self._stopwatch:
+            if len((discards := table.merge_rows(frontier.live_runs, now_us, take_revoked, has_brief_aborts)).heralds):
+                (self._list_format4_discards if is_backdating else self._list_discards)(discards, now_us)
 
     def join_reports(self, now_us: int, reorder: CommitOrder | None, is_format2: bool) -> list[Program]:
         """Append the results that the reports complete, and consume their pairs. It must follow `merge_reports`.
 
         Return the programs that have new results. `is_format2` is set while a log of format 2 or 1 is replayed.
         """
+        with self._stopwatch:
+            return self._commit_operations(now_us, reorder, is_format2)
+
+    def _commit_operations(self, now_us: int, reorder: CommitOrder | None, is_format2: bool) -> list[Program]:
         self._record.joined_us, frontier, table = now_us, self._frontier, self.attempts
         complete = table.list_complete_attempts()
         if not (len(complete.firsts) or self._record.local_groups):

@@ -20,6 +20,7 @@ from qlease.ledger.state.program_registry import ProgramRegistry
 from qlease.ledger.state.records import SNAPSHOT_VERSION, ShardRecord
 from qlease.ledger.state.runs import RunController
 from qlease.ledger.state.snapshot_codec import join_snapshot, split_snapshot
+from qlease.ledger.state.stopwatch import Stopwatch
 from qlease.ledger.stored.blob_store import BlobStore
 from qlease.ledger.stored.programs import ProgramStore
 from qlease.migrations.ledger import format1, format2
@@ -30,7 +31,7 @@ from qlease.protocol.blobs import PackedBlob
 from qlease.protocol.layout import Layout
 from qlease.protocol.layout_history import AddTestbed, AdoptLayout, LayoutHistory, ShardMap
 from qlease.protocol.node import Kind
-from qlease.protocol.report_codec import decode_report
+from qlease.protocol.report_codec import count_report_bytes, decode_report
 from qlease.storage.encoding import build_newer_format_error
 from qlease.storage.records.store import RecordStore
 
@@ -43,6 +44,7 @@ class LedgerState:
     """`changed_workers` collects the workers whose runs changed, and `extended_runs` the runs with more leases.
 
     The leader takes both. `layout` and `testbed` are those of the devices; a program adds its version's noise.
+    `report_stopwatch` covers the intake and the joins of reports.
     """
 
     intake_type = ReportIntake
@@ -54,6 +56,7 @@ class LedgerState:
         self.shard = shard
         self.changed_workers: set[int] = set()
         self.extended_runs: set[int] = set()
+        self.report_stopwatch = Stopwatch()
         # A follower that adopts deltas keeps its state here, and builds the record and its views only on demand.
         self._mirror: StateMirror | None = None
         self._delta_writer: DeltaWriter | None = None
@@ -141,7 +144,9 @@ class LedgerState:
         """Execute `command`. A report's rows wait for `finish_entry`, or for the next command that may end a run."""
         self._start_step(time_ns)
         if command[0] == Kind.REPORT:
-            self._intake.apply_report(decode_report(command))
+            self.report_stopwatch.byte_count += count_report_bytes(command)
+            with self.report_stopwatch:
+                self._intake.apply_report(decode_report(command))
         elif command[0] == format2.REPORT_KIND:
             self._intake.apply_report(format2.decode_report(command))
         elif command[0] == format1.REPORT_KIND:
@@ -180,6 +185,7 @@ class LedgerState:
                 self.layouts.remove_outdated_views()
 
     def adopt_delta(self, data: bytes) -> None:
+        self.report_stopwatch.reset()
         if self._mirror is None:
             mirror = StateMirror(self._record)
             # The views would keep the programs that have left the shard in memory.
@@ -211,7 +217,7 @@ class LedgerState:
         self.program_store.program_bytes = record.program_bytes
         self._mirror = self._delta_writer = None
         self.extended_runs.clear()
-        self._joiner: ReportJoiner = ReportJoiner(record.joining, self.layouts)
+        self._joiner: ReportJoiner = ReportJoiner(record.joining, self.layouts, self.report_stopwatch)
         self.live_runs = self._joiner.live_runs
         self._intake = self.intake_type(record, self._joiner, self.layout.settings.is_pooling)
         self._registry: ProgramRegistry = ProgramRegistry(

@@ -6,12 +6,12 @@ from typing import NamedTuple
 
 
 class Proposal(NamedTuple):
-    """A command or, if `command` is None, a read barrier. It fills at least `cost` bytes of its entry's limit."""
+    """A command or, if `command` is None, a read barrier. `cost` is its share of an entry's time for applying."""
 
     command: bytes | None
     on_applied: Callable[[object], None] | None
     on_abort: Callable[[], None] | None
-    cost: int = 0
+    cost: float = 0
 
 
 class ProposalQueue:
@@ -32,17 +32,18 @@ class ProposalQueue:
         """Return the commands of the entry at `index`. `split_offset` is then nonzero if the last is incomplete."""
         commands: list[bytes] = []
         completed = self._appended[index] = []
+        cost = 0.0
         while self.waiting:
             if (command := self.waiting[0].command) is not None:
-                cost = self.waiting[0].cost
-                if commands and max(len(command), cost) > max_bytes:
+                previous_cost, cost = cost, cost + self.waiting[0].cost
+                if (commands and len(command) > max_bytes) or 0 < previous_cost < cost > 1:
                     break
                 start, end = self.split_offset, self.split_offset + max_bytes
                 commands.append(command[start:end])
                 self.split_offset = end if end < len(command) else 0
                 if self.split_offset:
                     break
-                max_bytes -= max(len(commands[-1]), cost)
+                max_bytes -= len(commands[-1])
             completed.append(self.waiting.popleft())
         return commands
 

@@ -1,0 +1,116 @@
+"""A shard's leader whose time goes to costs that do not depend on the size of its reports. All times are virtual."""
+
+from collections import Counter
+from random import Random
+
+import msgspec
+
+from qlease.ledger.service import LedgerService
+from qlease.ledger.state.attempts import AttemptTable
+from qlease.ledger.state.machine import LedgerState
+from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.node import Kind
+from qlease.verify.circuits import generate_mirror_program
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from qlease.verify.simulation.audit import SimulatedAuditor
+from qlease.verify.simulation.gateway import SimulatedGateway
+from tests.verify.harness import build_line_testbed, submit_mirror_program, use_longest_report_interval
+
+LEADER = "ledger-0-c0"
+
+
+def create_cluster(monkeypatch, shard_count=1):
+    use_longest_report_interval(monkeypatch)
+    layout = build_layout(build_line_testbed(8), 2, True, coordinator_count=3, shard_count=shard_count)
+    cluster = SimulatedCluster(layout, create_gateway=SimulatedGateway)
+    assert cluster.wait_until_ready()
+    return cluster
+
+
+def add_cost(monkeypatch, cluster, owner, name, cost_ms, get_instance):
+    """Make each call of the method take `cost_ms` on the instance that `get_instance` finds in the leader."""
+    method, simulator = getattr(owner, name), cluster.simulator
+
+    def call_slowly(instance, *arguments):
+        if instance is get_instance(simulator.get_node(LEADER)):
+            simulator.hosts[LEADER].process.local_time_ns += round(cost_ms * MILLISECOND)
+        return method(instance, *arguments)
+
+    monkeypatch.setattr(owner, name, call_slowly)
+
+
+def slow_down_entries(monkeypatch, cluster, cost_ms):
+    add_cost(monkeypatch, cluster, LedgerState, "finish_entry", cost_ms, lambda node: node.state)
+
+
+def start_long_programs(cluster):
+    for first in (0, 2, 4, 6):
+        submit_mirror_program(cluster, (first, first + 1), gate_count=200, executions=60)
+
+
+def count_events(cluster):
+    return Counter(cluster.simulator.get_node(LEADER).state.count_events())
+
+
+def count_remote_operations(cluster):
+    """Return the number in the second of the next two seconds."""
+    cluster.simulator.run_for(SECOND)
+    start_counts = count_events(cluster)
+    cluster.simulator.run_for(SECOND)
+    return (count_events(cluster) - start_counts)["remote_operations"]
+
+
+def test_fixed_costs_of_joins_and_entries_do_not_lower_the_goodput(monkeypatch):
+    cluster = create_cluster(monkeypatch)
+    auditor = SimulatedAuditor(cluster)
+    start_long_programs(cluster)
+    usual_count = count_remote_operations(cluster)
+    slow_down_entries(monkeypatch, cluster, 25)
+    add_cost(monkeypatch, cluster, AttemptTable, "merge_rows", 30, lambda node: node.state._joiner.attempts)
+    cluster.simulator.run_for(2 * SECOND)
+    assert count_remote_operations(cluster) > 0.9 * usual_count
+    assert count_events(cluster)["rollbacks"] == 0
+    for job in cluster.jobs:
+        cluster.cancel(job)
+    assert auditor.audit_after_recovery().violations == []
+
+
+def test_requests_get_a_share_of_long_steps(monkeypatch):
+    cluster = create_cluster(monkeypatch)
+    slow_down_entries(monkeypatch, cluster, 50)
+    add_cost(monkeypatch, cluster, LedgerService, "handle_request", 2, lambda node: node)
+    start_long_programs(cluster)
+    cluster.simulator.run_for(SECOND)
+    jobs = [submit_mirror_program(cluster, (1, 2), gate_count=4) for _ in range(20)]
+    assert cluster.simulator.wait_until(lambda: all(job.is_done for job in jobs), 4 * SECOND)
+
+
+def test_slow_leader_that_receives_the_reports_gets_no_copies_of_their_heralds(monkeypatch):
+    cluster, kinds = create_cluster(monkeypatch), Counter()
+    start_long_programs(cluster)
+    cluster.simulator.run_for(SECOND)
+    slow_down_entries(monkeypatch, cluster, 90)
+    cluster.simulator.run_for(SECOND)
+    cluster.simulator.interceptor = lambda _, __, payload: kinds.update(payload[:1]) or payload
+    cluster.simulator.run_for(3 * SECOND)
+    assert kinds[Kind.REPORT] and kinds[Kind.HERALD_QUERY] + kinds[Kind.HERALD_RESPONSE] == 0
+    assert count_events(cluster)["rollbacks"] == 0
+
+
+def test_new_programs_avoid_a_leader_with_long_steps_until_they_are_short_again(monkeypatch):
+    cluster = create_cluster(monkeypatch, shard_count=2)
+    submission = msgspec.structs.replace(generate_mirror_program(Random(1), (0, 1), 150).submission, shots=0)
+
+    def list_outcomes(count):
+        jobs = [cluster.submit(submission, at_ns=cluster.time_ns + index * SECOND // 5) for index in range(count)]
+        cluster.simulator.run_for(count * SECOND // 5 + SECOND)
+        return {(cluster.layout.get_shard(job.id), job.refusal and job.refusal.resource) for job in jobs}
+
+    for first in (2, 4, 6) * 3:
+        submit_mirror_program(cluster, (first, first + 1), gate_count=200, executions=60)
+    with monkeypatch.context() as context:
+        slow_down_entries(context, cluster, 90)
+        cluster.simulator.run_for(3 * SECOND)
+        assert list_outcomes(10) == {(0, "shard"), (1, None)}
+    cluster.simulator.run_for(3 * SECOND)
+    assert list_outcomes(10) == {(0, None), (1, None)}
