@@ -16,6 +16,7 @@
 | A runaway loop that tests a bit of an integer | Refused only at a limit | The dry run evaluates it |
 | A runaway loop that tests a `bit` variable, or counts a duration | Refused after 13 to 17 s | The dry run evaluates bits that have one name; durations count as integers |
 | A runaway loop that tests an angle, a narrow float, `pi` or a built-in function of a sized value | Refused after 14 to 20 s | The dry run evaluates them, with the interpreter's rounding |
+| A runaway loop that tests a slice, `sizeof` or a cast with a named width | Refused after up to 24 s | The interpreter evaluates the constant parts once, and the dry run the rest |
 | Qiskit delays in `dt` and in seconds, beside a gate that needs synthesis | The transpiler's scheduling stage converts them to one unit | That stage is omitted |
 | `(~c)[1]`, which Qiskit exports | Only a name could be indexed | So can any expression |
 | `input float true` | Accepted, and read as the literal | Refused in version 3 |
@@ -25,7 +26,7 @@
 **Still refused.** `hqslib1.inc` declares `Rxxyyzz_zphase` as opaque. pytket's parser, pytket-quantinuum, PECOS and a search of public code and of Quantinuum's pages
 gave no matrix. A guessed order of its rotations could answer wrongly, so it is refused as opaque, unless the source defines it. A second search found only the declaration, so the test requires that refusal.
 
-Whether a loop ends is undecidable, so some runaway loops still run until a limit: those that test what the dry run does not evaluate, such as a slice, `sizeof`, a computed duration, a cast with a named width, an aliased bit,
+Whether a loop ends is undecidable, so some runaway loops still run until a limit: those that test what the dry run does not evaluate, such as a slice with variable bounds, a computed duration, an aliased bit,
 or an array while they also call a subroutine. An expected failure in `test_dry_run.py` shows one.
 
 **Tests.** `tests/compiler/test_documented_input.py` and `tests/sampler/test_equivalence.py`.

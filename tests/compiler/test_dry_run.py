@@ -66,11 +66,22 @@ def test_runaway_loop_that_tests_a_function_of_bits_is_refused_early(builders, m
     assert builders[-1].get_work()[1] < 2 * limits.UNCHECKED_STEPS
 
 
-@expect_failure("the dry run does not evaluate slices", "2 * limits.UNCHECKED_STEPS")
-def test_runaway_loop_that_tests_a_slice_is_refused_early(builders, monkeypatch):
+UNKNOWN_DURATION = expect_failure("the dry run does not evaluate durations", "2 * limits.UNCHECKED_STEPS")
+
+
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "uint[32] n = 0; while (n[0:1] == 0) { n += 4; x q[0]; }",
+        "array[int, 3] a; int n = 0; while (n * n != sizeof(a)) { n += 1; x q[0]; }",
+        "const int w = 2; int n = 0; while (uint[w](n) == 0) { n += 4; x q[0]; }",
+        pytest.param("int n = 0; while (n * n * 1ns != 2ns) { n += 1; x q[0]; }", marks=UNKNOWN_DURATION),
+    ],
+)
+def test_runaway_loop_that_tests_a_derived_value_is_refused_early(builders, monkeypatch, loop):
     monkeypatch.setattr(limits, "MAX_OPERATIONS", 20_000)
     with pytest.raises(LimitExceededError):
-        parse_source(HEADER + "uint[32] n = 0; while (n[0:1] == 0) { n += 4; x q[0]; }")
+        parse_source(HEADER + loop)
     assert builders[-1].get_work()[1] < 2 * limits.UNCHECKED_STEPS
 
 
@@ -212,3 +223,33 @@ def test_counts_of_random_loops_are_lower_bounds_and_mostly_exact(builders, monk
                 parse_source(source)
             exact_count += len(builders[-1].rows) < operation_count - 2
     assert exact_count > 0.6 * valid_count > 100
+
+
+@pytest.mark.parametrize("scalar_type", ["int[6]", "uint[6]", "bit[6]", "angle[6]"])
+@pytest.mark.parametrize(
+    "value",
+    [
+        *(f"a[{span}]" for span in ("1:3", "w:", ":-2", "-1:-2:0", "0:w:5", "5:5")),
+        "uint[w](n)",
+        "sizeof(u, 1) + sizeof(u)",
+    ],
+)
+@pytest.mark.parametrize("declaration", ["", "const int w = 3; array[int, 4, 5] u;"])
+def test_slices_sizes_and_named_widths_have_the_values_of_the_interpreter(
+    builders, monkeypatch, scalar_type, value, declaration
+):
+    """`declaration` hides the outer names. A dry run that computes another value counts one more gate."""
+    statements = f"{declaration} {scalar_type} a = {scalar_type}(uint[6](n * 7));"
+    source = (
+        f"{HEADER} const int w = 2; array[int, 2, 3] u; array[int, 9] values;"
+        f"for n in [0:8] {{ {statements} values[n] = int({value}); }}"
+        f"for n in [0:8] {{ {statements} x q[0]; if (int({value}) != values[n]) x q[1]; }}"
+    )
+    monkeypatch.setattr(limits, "UNCHECKED_STEPS", 0)
+    monkeypatch.setattr(limits, "MAX_OPERATIONS", 11)
+    assert parse_source(source).operation_count == 11
+    # The dry run does not follow a `bit` variable that the loop declares.
+    if not declaration and scalar_type != "bit[6]":
+        with pytest.raises(LimitExceededError):
+            parse_source(source.replace("!= values", "== values"))
+        assert len(builders[-1].rows) == 2

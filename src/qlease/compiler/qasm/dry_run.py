@@ -14,10 +14,10 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Final, NamedTuple
 
 from qlease.compiler.qasm import syntax
-from qlease.compiler.qasm.casts import build_type, cast_value, resize_angle, round_angle, round_float
+from qlease.compiler.qasm.casts import cast_value, resize_angle, round_angle, round_float
 from qlease.compiler.qasm.expressions import Expression, Reference, TypeSyntax, get_form
 from qlease.compiler.qasm.functions import CONSTANTS, FUNCTIONS, OPERATOR_FUNCTIONS
-from qlease.compiler.qasm.indexing import build_range, check_index, select_elements
+from qlease.compiler.qasm.indexing import build_range, check_index, list_indices, select_elements
 from qlease.compiler.qasm.numbers import COMPARISONS, FUNCTIONS_BY_SYMBOL
 from qlease.compiler.qasm.operators import apply_binary, apply_unary
 from qlease.compiler.qasm.symbols import SymbolTable, Variable
@@ -122,20 +122,28 @@ def _build_term(code: str, result: Value) -> _Term:
     return _Term(f"({code})", cast_value(scalar_type, 1))
 
 
-def _evaluate_type(type_syntax: TypeSyntax) -> ScalarType:
-    match type_syntax.width and get_form(type_syntax.width):
-        case None if not type_syntax.dimensions:
-            return build_type(type_syntax.name, None)
-        case ("constant", int(width)) if not type_syntax.dimensions:
-            return build_type(type_syntax.name, width)
-    raise _UnknownValueError
+class _ConstantScope:
+    """Lets the interpreter evaluate an expression whose names `find_symbol` resolves to constants."""
 
+    def __init__(self, find_symbol: Callable[[str], Value | Variable]) -> None:
+        self._find_symbol = find_symbol
 
-def _evaluate_number_type(type_syntax: TypeSyntax | None) -> ScalarType:
-    """Return the type of a subroutine's parameter or result, if that is a number."""
-    if type_syntax is None or type_syntax.name not in ("int", "uint", "float", "bool"):
+    def get_value(self, name: str, position: int) -> Value:
+        if not (isinstance(symbol := self._find_symbol(name), Variable) and symbol.is_constant):
+            raise _UnknownValueError
+        return symbol.value
+
+    def read_bits(self, clbits: Clbits) -> Value:
         raise _UnknownValueError
-    return _evaluate_type(type_syntax)
+
+    def run_call(self, callee: Any, arguments: list[Value]) -> Value:
+        raise _UnknownValueError
+
+
+def _select_bits(positions: Sequence[int], number: int) -> int:
+    if isinstance(positions, range) and positions.step == 1:
+        return number >> positions.start & (1 << len(positions)) - 1
+    return sum((number >> position & 1) << index for index, position in enumerate(positions))
 
 
 def _format_unbinding(identifier: str | None) -> str:
@@ -168,6 +176,7 @@ class _Translator:
         self._callers: list[syntax.Subroutine] = []
         self._subroutine_step_count = 0
         self._elements: str | None = None
+        self._constants = _ConstantScope(self._find_outer_symbol)
 
     def build_function(self, loop: Loop, values: Sequence[Value]) -> Callable[[], tuple[int, int, int]]:
         statements = list(walk_statements([loop]))
@@ -224,7 +233,7 @@ class _Translator:
                 case syntax.Switch():
                     self._add_switch(statement)
                 case syntax.Return() if self._callers and callable(statement.value):
-                    return_type = _evaluate_number_type(self._callers[-1].return_type)
+                    return_type = self._evaluate_number_type(self._callers[-1].return_type)
                     self._add_line(f"return {self._convert_term(return_type, self._translate(statement.value)).code}")
                 case syntax.BlockStatement():
                     with self._open_block("if True:"):
@@ -243,7 +252,7 @@ class _Translator:
                 # A `bit` can change under another name.
                 case syntax.Declaration() if statement.type.name != "bit" and callable(statement.initializer):
                     term = self._translate(statement.initializer)
-                    self._declare_local(statement.name, _evaluate_type(statement.type), term)
+                    self._declare_local(statement.name, self._evaluate_type(statement.type), term)
                 case _:
                     raise _UnknownValueError
         except _EVALUATION_ERRORS:
@@ -289,7 +298,7 @@ class _Translator:
 
     def _translate_call(self, subroutine: syntax.Subroutine, arguments: list[Expression]) -> _Term:
         """Each call gets its own function, because the arguments that are known differ."""
-        return_type = _evaluate_number_type(subroutine.return_type)
+        return_type = self._evaluate_number_type(subroutine.return_type)
         if self._subroutine_step_count <= _MAX_STEP_COUNT:
             self._subroutine_step_count += 1 + _count_steps(subroutine.body)
         if self._subroutine_step_count > _MAX_STEP_COUNT or any(caller is subroutine for caller in self._callers):
@@ -298,7 +307,7 @@ class _Translator:
         parameters: dict[str, _Local] = {}
         for parameter, argument in zip(subroutine.parameters, arguments, strict=True):
             with contextlib.suppress(*_EVALUATION_ERRORS):
-                scalar_type = _evaluate_number_type(parameter.type)
+                scalar_type = self._evaluate_number_type(parameter.type)
                 codes.append(self._convert_term(scalar_type, self._translate(argument)).code)
                 parameters[parameter.name] = _Local(self._add_argument(None), scalar_type)
         function, outer_state = self._add_argument(None), (self._scopes, self._lines)
@@ -317,6 +326,32 @@ class _Translator:
             self._callers.pop()
             self._scopes, self._lines = outer_state
         return _build_term(f"{function}({', '.join(codes)})", cast_value(return_type, 1))
+
+    def _find_outer_symbol(self, name: str) -> Value | Variable:
+        """Return what was declared as `name` before the loop, unless a declaration of the translated code hides it."""
+        if any(name in scope for scope in self._scopes[1:]):
+            raise _UnknownValueError
+        return self._symbols.scopes[0].get(name) if self._callers else self._symbols.get_symbol(name)
+
+    def _evaluate_type(self, type_syntax: TypeSyntax) -> ScalarType:
+        if type_syntax.dimensions:
+            raise _UnknownValueError
+        return type_syntax.evaluate_type(self._constants)
+
+    def _evaluate_number_type(self, type_syntax: TypeSyntax | None) -> ScalarType:
+        """Return the type of a subroutine's parameter or result, if that is a number whose width has no name."""
+        if type_syntax is None or type_syntax.dimensions or type_syntax.name not in ("int", "uint", "float", "bool"):
+            raise _UnknownValueError
+        return type_syntax.evaluate_type(_ConstantScope(lambda _: None))
+
+    def _translate_size(self, operand: Expression, *dimensions: Expression) -> _Term:
+        """No assignment changes the size of an array."""
+        match get_form(operand):
+            case ("name", name) if isinstance(symbol := self._find_outer_symbol(name), Variable):
+                if isinstance(symbol.value, list):
+                    size = FUNCTIONS["sizeof"][1](symbol.value, *(item(self._constants) for item in dimensions))
+                    return _Term(self._add_argument(_unwrap_number(size)), size, is_constant=True)
+        raise _UnknownValueError
 
     def _find_array(self, name: str) -> Variable | None:
         """Return the array that `name` is, if it was declared before the loop and its elements can be followed."""
@@ -353,7 +388,7 @@ class _Translator:
             self._scopes[-1][loop.name] = None if loop.type else _Local(identifier, INT)
             if loop.type:
                 with contextlib.suppress(*_EVALUATION_ERRORS):
-                    self._declare_local(loop.name, _evaluate_type(loop.type), _Term(identifier, 1))
+                    self._declare_local(loop.name, self._evaluate_type(loop.type), _Term(identifier, 1))
             self._add_iteration(loop)
 
     def _add_iteration(self, loop: Loop) -> None:
@@ -428,7 +463,7 @@ class _Translator:
             case ("subroutine", subroutine, arguments):
                 return self._translate_call(subroutine, arguments)
             case ("cast", target, operand):
-                return self._convert_term(_evaluate_type(target), self._translate(operand))
+                return self._convert_term(self._evaluate_type(target), self._translate(operand))
             case ("unary", symbol, operand):
                 term = self._translate(operand)
                 result = apply_unary(symbol, term.sample)
@@ -439,6 +474,8 @@ class _Translator:
                 for symbol, _, operand in others:
                     term = self._apply_operator(symbol, term, self._translate(operand))
                 return term
+            case ("sizeof", arguments):
+                return self._translate_size(*arguments)
             case ("call", name, arguments):
                 return self._apply_function(name, list(map(self._translate, arguments)))
         raise _UnknownValueError
@@ -462,9 +499,13 @@ class _Translator:
         return _Term(local.identifier, cast_value(local.type, 1))
 
     def _translate_bit(self, number: _Term, index: Expression) -> _Term:
-        """Return one bit of the integer `number`."""
-        result = select_elements(number.sample, [0])
+        """Return one bit of the integer `number`, or a slice with constant bounds."""
         width = get_type(number.sample).width
+        if width and get_form(index)[:1] == ("span",):
+            positions = list_indices(span := index(self._constants), width)
+            select_bits = self._add_argument(functools.partial(_select_bits, positions))
+            return _build_term(f"{select_bits}({number.code})", select_elements(number.sample, [span]))
+        result = select_elements(number.sample, [0])
         position = self._translate(index).code
         if width:
             position = f"{self._add_argument(check_index)}({position}, {width})"

@@ -189,7 +189,7 @@ class ExpressionParser:
         if len(arguments) not in argument_counts:
             raise SourceError(f"{name} takes {argument_counts[0]} argument(s), not {len(arguments)}", position)
         if name == "sizeof":
-            return lambda scope: function(*(argument(scope) for argument in arguments))
+            return attach_form(lambda scope: function(*(item(scope) for item in arguments)), "sizeof", arguments)
 
         def evaluate_call(scope: Scope) -> Value:
             return self._count_elements(function(*(self._count_elements(item(scope)) for item in arguments)))
