@@ -98,7 +98,7 @@ async def send_program(call: Call, status: ProgramStatus, http_status: int = 200
         whole_response = build_json_response(status, http_status)
         whole_response.headers.update(headers)
         return whole_response
-    other_fields = {name: value for name, value in msgspec.structs.asdict(status).items() if name != field}
+    other_fields = msgspec.structs.replace(status, **{field: msgspec.UNSET})
     head = b'%b,"%b":' % (msgspec.json.encode(other_fields).removesuffix(b"}"), field.encode())
 
     async def read_chunks() -> Chunks:
