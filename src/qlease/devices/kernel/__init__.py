@@ -7,7 +7,7 @@ each expiry and each deadline on their own clocks, and report. An operation whos
     tables, heap, joins   the arrays of a kernel, its priority queues, and its table of partly arrived inputs
     events                the controller's queue of future events
     frames                evaluates a Pauli frame: times on the controller, and values on an executor
-    scheduling            the controller's event loop, over `dataflow`, `attempts`, `booking` and `links`
+    scheduling            the controller's event loop, over `dataflow`, `attempts`, `booking`, `exclusion` and `links`
     execution             an executor's event loop
     packing               splits a schedule by its receivers, and packs it
     memory, loading       grow the arrays, and fill them from a run's plan with `graph_rows`

@@ -7,6 +7,7 @@ from typing import Final
 
 from qlease.devices.kernel.dataflow import CORRECTS_AT_ONCE, NEEDS_FRAME, append_step, follow_edges
 from qlease.devices.kernel.events import schedule_event
+from qlease.devices.kernel.exclusion import choose_exclusion
 from qlease.devices.kernel.fidelity import compute_budget_wait_ns, compute_fidelity
 from qlease.devices.kernel.frames import add_frame_source
 from qlease.devices.kernel.generation import append_herald, fault_run
@@ -121,6 +122,8 @@ def check_cutoff(tables: Tables, index: int) -> None:
     )
     budget_ns = compute_budget_wait_ns(tables, index, times) if tables.runs[attempt.run].min_fidelity else NEVER_NS
     if spare_ns <= 0 or budget_ns == 0:
+        attempt.has_timed_out = 1
+        attempt.contended_timeout_count += attempt.is_contended
         fail_attempt(tables, index, _ROUTE_TIMEOUT if spare_ns <= 0 else _LOW_FIDELITY, counters.now_ns)
     elif attempt.heralded_count < attempt.hop_count:
         schedule_event(tables, counters.now_ns + min(spare_ns, budget_ns), CUTOFF, index, 0)
@@ -143,6 +146,7 @@ def retry_attempt(tables: Tables, index: int) -> None:
     if attempt.outcome != _BOOKING_CONFLICT:
         deadline_ns = tables.counters[0].now_ns + tables.runs[attempt.run].allowance_ns
         attempt.deadline_ns, attempt.claim_number = max(attempt.deadline_ns, deadline_ns), 0
+        choose_exclusion(tables, attempt)
     attempt.key += 1
     if attempt.key % ATTEMPT_COUNT == 0:
         fault_run(tables, attempt.run)
@@ -237,7 +241,10 @@ def _swap_halves(tables: Tables, index: int, position: int) -> None:
 def _release_halves(tables: Tables, index: int, position: int, time_ns: int) -> None:
     """Free the claim of one processor, and the slots of the halves that it has, at `time_ns`."""
     hop_count, stop, counters = tables.attempts[index].hop_count, tables.hops[index, position], tables.counters[0]
-    tables.processors[stop.processor].swap_claim_count -= stop.has_swap_claim
+    processor = tables.processors[stop.processor]
+    processor.swap_claim_count -= stop.has_swap_claim
+    if processor.exclusive_attempt == index:
+        processor.exclusive_attempt = 0
     stop.is_released, stop.has_swap_claim, half_count = 1, 0, 0
     for hop_index in range(max(position - 1, 0), min(position + 1, hop_count)):
         hop = tables.hops[index, hop_index]

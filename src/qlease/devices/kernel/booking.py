@@ -31,6 +31,7 @@ from qlease.devices.kernel.routes import (
     book_link,
     compute_decision_ns,
     count_claimed_slots,
+    count_waiting_halves,
     get_queue,
     get_route,
     schedule_orders,
@@ -52,6 +53,8 @@ from qlease.devices.kernel.tables import (
 
 # In place of the number of slots that a booking needs: one, for an end without purification.
 _END_SLOT: Final = 0
+# The same for an exclusive attempt, which books like an overdue one.
+_ALL_SLOTS: Final = -1
 
 
 @jit
@@ -86,7 +89,7 @@ def book_next_attempt(tables: Tables, run: int, first_route: int) -> None:
     index = tables.nodes[queue.waiters].owner
     attempt, best_count, best_blocker, best_slot_count = tables.attempts[index], NEVER_NS, 0, 0
     attempt.deadline_ns = _get_queue_deadline_ns(tables, run, first_route)
-    claims_by_hop = tables.counters[0].protocol >= TRY_RELEASE
+    claims_by_hop = tables.counters[0].protocol >= TRY_RELEASE and not attempt.is_exclusive
     best_offset, best_contention = -1, NEVER_NS
     for offset in range(tables.rows[record.first_row + attempt.first_row].route_count):
         route = get_route(tables, attempt, offset)
@@ -192,8 +195,10 @@ def _find_blocker(tables: Tables, attempt: Record, route: Record, max_count: int
     will_purify = route.round_count > 0 and get_queue(tables, attempt).owed_count < route.hop_count
     for position in range(route.hop_count + 1):
         stop = tables.stops[first_stop + position]
-        slot_count = count_claimed_slots(tables.processors[stop.processor], route, position) if will_purify else 1
-        if not _needs_spare_slot(route, position):
+        slot_count = count_waiting_halves(tables.processors[stop.processor], route, position) if will_purify else 1
+        if attempt.is_exclusive:
+            slot_count = _ALL_SLOTS
+        elif not _needs_spare_slot(route, position):
             slot_count = _END_SLOT
         if position < route.hop_count and _is_link_blocked(tables, stop.link, attempt.deadline_ns):
             count, blocker = count + 1, stop.link
@@ -256,16 +261,18 @@ def _is_processor_blocked(tables: Tables, index: int, deadline_ns: int, slot_cou
     An overbooked processor has no idle slot, so overbooking yields to any such request, and to an earlier swap.
     """
     processor = tables.processors[index]
-    needed_count = 0 if _is_overdue(tables, processor, deadline_ns) else min(max(slot_count, 1), processor.claim_limit)
+    may_exceed = slot_count == _ALL_SLOTS or _is_overdue(tables, processor, deadline_ns)
+    needed_count = 0 if may_exceed else min(max(slot_count, 1), processor.claim_limit)
     if processor.claimed_count + needed_count > _get_claim_limit(tables, processor, slot_count == _END_SLOT):
         return True
     is_overbooking = processor.claimed_count + needed_count > processor.claim_limit + 1
     waiter = find_first_waiter(tables, ~index) if is_overbooking else 0
     if waiter and tables.nodes[waiter].value != _END_SLOT and tables.nodes[waiter].key < deadline_ns:
         return True
+    takes_all_slots = is_overbooking or slot_count == _ALL_SLOTS
     for port in range(processor.first_port, processor.first_port + processor.port_count):
         link = tables.ports[port]
-        if (is_overbooking or tables.links[link].lent_count == 0) and _has_earlier_request(tables, link, deadline_ns):
+        if (takes_all_slots or tables.links[link].lent_count == 0) and _has_earlier_request(tables, link, deadline_ns):
             return True
     return False
 
@@ -278,7 +285,7 @@ def _book_route(tables: Tables, index: int) -> None:
         processor = tables.processors[hop.processor]
         hop.is_claimed = count_claimed_slots(processor, attempt, position)
         processor.claimed_count += hop.is_claimed
-        hop.has_swap_claim = _needs_spare_slot(attempt, position)
+        hop.has_swap_claim = attempt.is_exclusive != 0 or _needs_spare_slot(attempt, position)
         processor.swap_claim_count += hop.has_swap_claim
         processor.booked_deadline_ns = attempt.deadline_ns
         if position < attempt.hop_count:

@@ -68,9 +68,15 @@ def cancel_request(tables: Tables, hop: Record) -> None:
 
 
 @jit
+def recall_credits(tables: Tables, index: int) -> None:
+    while tables.generators[index].credit_count:
+        _return_credit(tables, index, tables.counters[0].now_ns)
+
+
+@jit
 def finish_generation(tables: Tables, index: int, version: int) -> None:
     link, generator = tables.links[index], tables.generators[index]
-    if version != generator.version:
+    if version != generator.version or (link.booked_requests and _align_attempt(tables, index)):
         return
     generator.birth_ns = tables.counters[0].now_ns
     if tables.counters[0].is_backbone:
@@ -86,6 +92,24 @@ def finish_generation(tables: Tables, index: int, version: int) -> None:
         _herald_pair(tables, index, tables.nodes[request].owner, tables.nodes[request].argument)
     if generator.credit_count:
         _start_generation(tables, index)
+
+
+@jit
+def _align_attempt(tables: Tables, index: int) -> bool:
+    """Return whether the attempt that would end now is delayed to the phase of a request after a timeout.
+
+    On an idle route every link begins at its order, so heralds can coincide. A busy link has another phase, so it
+    restarts its attempt at such an order. Only the successful attempt has an event, so the delay is applied to that.
+    """
+    link, generator, now_ns = tables.links[index], tables.generators[index], tables.counters[0].now_ns
+    link.booked_requests, request = _find_request(tables, link.booked_requests, now_ns - 1)
+    owner, position = tables.nodes[request].owner, tables.nodes[request].argument
+    if request == 0 or not tables.attempts[owner].has_timed_out:
+        return False
+    delay_ns = (tables.hops[owner, position].start_ns - now_ns) % generator.period_ns
+    if delay_ns:
+        _schedule_birth(tables, index, now_ns, now_ns + delay_ns)
+    return bool(delay_ns)
 
 
 @jit
@@ -156,9 +180,15 @@ def _start_generation(tables: Tables, index: int) -> None:
     run = tables.attempts[tables.nodes[request].owner].run if request else 0
     failure_count = math.log(1 - draw_for_run(tables, run)) / generator.log_failure
     duration_ns = int(min(math.floor(failure_count + 1) * float(generator.period_ns), float(NEVER_NS >> 2)))
-    generator.end_ns = generator.start_ns + duration_ns
-    if generator.end_ns - generator.period_ns >= tables.counters[0].now_ns:
+    _schedule_birth(tables, index, generator.start_ns, generator.start_ns + duration_ns)
+
+
+@jit
+def _schedule_birth(tables: Tables, index: int, start_ns: int, end_ns: int) -> None:
+    generator = tables.generators[index]
+    generator.end_ns = end_ns
+    if end_ns - generator.period_ns >= tables.counters[0].now_ns:
         generator.first_freed_count = generator.second_freed_count = 0
-    tables.nodes[schedule_event(tables, generator.end_ns, BIRTH, index, 0)].value = generator.version
+    tables.nodes[schedule_event(tables, end_ns, BIRTH, index, 0)].value = generator.version
     if tables.counters[0].is_backbone:
-        announce_period(tables, index, generator.start_ns, generator.end_ns)
+        announce_period(tables, index, start_ns, end_ns)

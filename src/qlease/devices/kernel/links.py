@@ -21,7 +21,8 @@ def order_pair(tables: Tables, attempt: int, position: int) -> None:
     hop = tables.hops[attempt, position]
     link = tables.links[hop.link]
     hop.request = create_node(tables, tables.attempts[attempt].priority, REQUEST, attempt, position)
-    if needs_booking(tables.attempts[attempt]):
+    is_booked, is_queued = needs_booking(tables.attempts[attempt]), link.booked_requests != 0
+    if is_booked:
         link.booked_requests = merge_heaps(tables.nodes, link.booked_requests, hop.request)
     else:
         link.one_hop_requests = merge_heaps(tables.nodes, link.one_hop_requests, hop.request)
@@ -29,6 +30,8 @@ def order_pair(tables: Tables, attempt: int, position: int) -> None:
     send_request(tables, hop)
     if link.lent_count < link.credit_limit:
         lend_slots(tables, link.first_end)
+    if is_booked and (is_queued or link.lent_count < min(link.demand_count, link.credit_limit)):
+        tables.attempts[attempt].is_contended = 1
 
 
 @jit
@@ -142,5 +145,10 @@ def _compute_urgency(tables: Tables, index: int) -> tuple[int, int, int]:
     """Return a sort key, which is the highest possible if the link needs no credit."""
     link = tables.links[index]
     if link.lent_count >= min(link.demand_count, link.credit_limit):
+        return NEVER_NS, NEVER_NS, index
+    has_exclusion = tables.processors[link.first_end].exclusive_attempt or (
+        tables.processors[link.second_end].exclusive_attempt
+    )
+    if has_exclusion and (link.lent_count or not link.booked_requests):
         return NEVER_NS, NEVER_NS, index
     return link.lent_count, tables.nodes[link.booked_requests or link.one_hop_requests].key, index

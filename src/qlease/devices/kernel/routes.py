@@ -7,7 +7,9 @@ from qlease.devices.kernel.fidelity import reset_inputs
 from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.tables import (
     ABORT,
+    BEGIN_EXCLUSION,
     BOOK_ROUTE,
+    END_EXCLUSION,
     END_TIME_SLICE,
     NEVER_NS,
     ORDER_PAIRS,
@@ -15,7 +17,7 @@ from qlease.devices.kernel.tables import (
     Record,
     Tables,
 )
-from qlease.protocol.reports import ATTEMPT_BITS, ATTEMPT_COUNT
+from qlease.protocol.reports import ATTEMPT_BITS
 
 # The priority of a route's requests is its start less this, so its links get slots before those with one-hop requests.
 _BOOKED_PRIORITY_OFFSET: Final = 1 << 60
@@ -31,6 +33,7 @@ def create_attempt(tables: Tables, run: int, key: int) -> int:
     tables.runs[run].attempt_count += 1
     attempt.run, attempt.key = run, key
     attempt.hop_count = attempt.claim_number = attempt.is_claiming = 0
+    attempt.has_timed_out = attempt.contended_timeout_count = attempt.is_exclusive = 0
     return index
 
 
@@ -76,7 +79,7 @@ def serve_queue(tables: Tables, attempt: Record) -> None:
 def reset_attempt(attempt: Record, hop_count: int) -> None:
     attempt.hop_count, attempt.heralded_count, attempt.outcome, attempt.generation_step = hop_count, 0, 0, 0
     attempt.expiry_ns = attempt.oldest_ns = attempt.first_herald_ns = NEVER_NS
-    attempt.round_count = 0
+    attempt.round_count = attempt.is_contended = 0
 
 
 @jit
@@ -106,7 +109,12 @@ def assign_route(tables: Tables, index: int, route: Record) -> None:
 
 
 @jit
-def count_claimed_slots(processor: Record, route: Record, position: int) -> int:
+def count_claimed_slots(processor: Record, attempt: Record, position: int) -> int:
+    return int(processor.claim_limit) if attempt.is_exclusive else count_waiting_halves(processor, attempt, position)
+
+
+@jit
+def count_waiting_halves(processor: Record, route: Record, position: int) -> int:
     """Return the most halves that wait at `position` of a route or an attempt. Purification adapts to `claim_limit`."""
     link_count = 2 if 0 < position < route.hop_count else 1
     return int(max(min(link_count * route.round_count, processor.claim_limit), 1))
@@ -134,15 +142,31 @@ def compute_decision_ns(tables: Tables, index: int) -> int:
 def schedule_orders(tables: Tables, index: int, start_ns: int) -> None:
     attempt = tables.attempts[index]
     attempt.priority = start_ns - _BOOKED_PRIORITY_OFFSET
-    if tables.runs[attempt.run].min_fidelity and attempt.key % ATTEMPT_COUNT:
+    if attempt.has_timed_out:
         attempt.priority -= _compute_retry_lead_ns(tables, index)
+    if attempt.is_exclusive:
+        start_ns = _schedule_exclusion(tables, index, start_ns)
     schedule_event(tables, start_ns, ORDER_PAIRS, index, 0)
     schedule_event(tables, start_ns + tables.counters[0].time_slice_ns, END_TIME_SLICE, index, 0)
 
 
 @jit
+def _schedule_exclusion(tables: Tables, index: int, start_ns: int) -> int:
+    """Return when the recalled credits, and the one-hop pairs that were born by `start_ns`, have freed their slots."""
+    end_ns = start_ns
+    for position in range(tables.attempts[index].hop_count + 1):
+        processor = tables.processors[tables.hops[index, position].processor]
+        schedule_event(tables, start_ns, BEGIN_EXCLUSION, index, position)
+        for port in range(processor.first_port, processor.first_port + processor.port_count):
+            end_ns = max(end_ns, start_ns + tables.links[tables.ports[port]].delay_ns + processor.measurement_ns + 1)
+    for position in range(tables.attempts[index].hop_count + 1):
+        schedule_event(tables, end_ns + tables.counters[0].overdue_ns, END_EXCLUSION, index, position)
+    return end_ns
+
+
+@jit
 def _compute_retry_lead_ns(tables: Tables, index: int) -> int:
-    """Unequal queues on its links would keep an attempt below its minimum. So a retry passes recent bookings."""
+    """Unequal queues on its links spread an attempt's heralds. So after a timeout it passes recent bookings."""
     lead_ns = 0
     for position in range(tables.attempts[index].hop_count):
         link = tables.links[tables.hops[index, position].link]

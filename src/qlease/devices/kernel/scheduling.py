@@ -1,6 +1,6 @@
 """The controller's event loop, and the other entry points of its kernel."""
 
-from qlease.devices.kernel import attempts, booking, dataflow, generation, hop_claims, links, pools, routes
+from qlease.devices.kernel import attempts, booking, dataflow, exclusion, generation, hop_claims, links, pools, routes
 from qlease.devices.kernel import tables as kinds
 from qlease.devices.kernel.events import find_next_event, remove_event, schedule_event
 from qlease.devices.kernel.frames import add_frame_source, follow_frame_edges
@@ -71,6 +71,10 @@ def _dispatch_node(tables: Tables, index: int) -> None:
         attempts.retry_attempt(tables, owner)
     elif kind == kinds.END_ROUND:
         attempts.handle_parity_bits(tables, owner, argument, value)
+    elif kind == kinds.BEGIN_EXCLUSION:
+        exclusion.begin_exclusion(tables, owner, argument, value)
+    elif kind == kinds.END_EXCLUSION:
+        exclusion.end_exclusion(tables, owner, argument)
     elif kind == kinds.JOIN_POOL:
         pools.join_pool(tables, owner, argument)
     elif kind == kinds.EMPTY_POOL:

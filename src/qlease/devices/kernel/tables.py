@@ -47,12 +47,14 @@ CUTOFF: Final = 14
 ABORT: Final = 15
 DROP_SPARE: Final = 16
 END_ROUND: Final = 17
-FIRST_DEVICE_KIND: Final = 18
-BIRTH: Final = 18
-HERALD: Final = 19
-RELEASE_SLOTS: Final = 20
-WAKE_WAITERS: Final = 21
-FILL_POOL: Final = 22
+BEGIN_EXCLUSION: Final = 18
+END_EXCLUSION: Final = 19
+FIRST_DEVICE_KIND: Final = 20
+BIRTH: Final = 20
+HERALD: Final = 21
+RELEASE_SLOTS: Final = 22
+WAKE_WAITERS: Final = 23
+FILL_POOL: Final = 24
 
 # How a route of several hops is claimed.
 WINDOW: Final = 0
@@ -111,12 +113,12 @@ RUN: Final = _define_record(
 
 # `claimed_count` attempts of several hops have a claim, and `active_count` of those have started. `free_count` slots
 # are neither lent to a link nor full. `claimants` has the claims that `wound-wait` may abort.
-# `swap_claim_count` bookings will need a slot beyond their claim.
+# `swap_claim_count` bookings will need a slot beyond their claim. Only `exclusive_attempt` gets slots, if not 0.
 # `slot_loans` explains the fields from `is_divided` to `last_bucket`.
 PROCESSOR: Final = _define_record(
     "worker slot_count free_count claim_limit claimed_count active_count booked_deadline_ns measurement_ns delay_ns "
     "is_divided is_draining backbone_slot_count shared_until_ns last_bucket first_port port_count waiters claimants "
-    "swap_claim_count",
+    "swap_claim_count exclusive_attempt",
     float64="swap_probability",
 )
 # What the scheduler knows of a link. It has ordered `demand_count` pairs and lent `lent_count` slots of each end, until
@@ -138,11 +140,14 @@ GENERATOR: Final = _define_record(
 )
 # One try of a remote operation. `version` changes with each try, and `operation_version` with each operation.
 # `expiry_ns` is that of its oldest heralded pair in kernel time, and `oldest_ns` that pair's birth in network time.
+# It `has_timed_out` if an earlier try's heralds were too far apart for the cutoff, the minimum or the pair lifetime.
+# It `is_contended` if an order of this try has met another booking or a lack of slots. See `exclusion`.
 # A spare pair of a pool is an attempt whose `key` is `SPARE_KEY`.
 ATTEMPT: Final = _define_record(
     "run version operation_version next_free key execution first_row second_row first_ready_ns second_ready_ns "
     "first_signal_count second_signal_count deadline_ns priority claim_number is_claiming start_ns assigned_ns "
-    "hop_count round_count generation_step heralded_count first_herald_ns expiry_ns oldest_ns outcome"
+    "hop_count round_count generation_step heralded_count first_herald_ns expiry_ns oldest_ns outcome has_timed_out "
+    "is_contended contended_timeout_count is_exclusive"
 )
 # An attempt's state at one processor of its route, and on the link to the next. `pause_ns` is that of the birth.
 # With purification, `is_claimed` and `is_active` count slots, and `is_booked` counts as that many bookings.
