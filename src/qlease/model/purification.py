@@ -33,8 +33,12 @@ class PairNoise(msgspec.Struct, frozen=True):
     link_stops: tuple[int, ...]
     initial_fidelities: tuple[float, ...]
 
+    @property
+    def link_count(self) -> int:
+        return self.link_stops[-1] if self.link_stops else 0
+
     def has_link(self, link: int) -> bool:
-        return bool(self.link_stops) and link < self.link_stops[-1]
+        return link < self.link_count
 
     def get_initial_fidelity(self, link: int) -> float:
         return self.initial_fidelities[bisect_right(self.link_stops, link)]
@@ -50,6 +54,15 @@ def extract_pair_noise(testbed: Testbed, numbered_links: Iterable[tuple[int, int
         stops.append(stops[-1] + len(list(links)))
         fidelities.append(fidelity)
     return PairNoise(testbed.coherence_ns, tuple(stops[1:]), tuple(fidelities))
+
+
+def add_later_links(noise: PairNoise, testbed: Testbed) -> PairNoise:
+    """Return `noise` with the fidelities of the links that `testbed` has gained since the program's version."""
+    stops, fidelities = [*noise.link_stops], [*noise.initial_fidelities]
+    for fidelity, links in groupby(link.initial_fidelity for link in testbed.links[noise.link_count :]):
+        stops.append((stops[-1] if stops else 0) + len(list(links)))
+        fidelities.append(fidelity)
+    return PairNoise(noise.coherence_ns, tuple(stops), tuple(fidelities))
 
 
 def count_required_slots(round_count: int, is_swapping: bool) -> int:

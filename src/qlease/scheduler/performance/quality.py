@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qlease.model.fidelity import convert_to_werner
-from qlease.model.purification import MAX_ROUND_COUNT, compute_state_fidelity, decay_state, purify_states
+from qlease.model.purification import compute_state_fidelity, decay_state, purify_states
 from qlease.model.swapping import FIDELITY_TOLERANCE, PairQuality, Swapping
 from qlease.model.testbed import LinkSpec, Testbed
 from qlease.model.timing import compute_route_timing
@@ -35,12 +35,12 @@ _STATED_STEP_COUNT: Final = 10_000
 class _Line(NamedTuple):
     """What an attempt depends on, so that similar routes share a sample. `window_ns` is the narrowest, rounded down.
 
-    A processor `has_capacity` if both of its links can hold two inputs.
+    A processor has `missing_slot_counts` fewer slots than both of its links take at their last pairs.
     """
 
     links: tuple[LinkSpec, ...]
     measurements_ns: tuple[int, ...]
-    has_capacity: tuple[bool, ...]
+    missing_slot_counts: tuple[int, ...]
     window_ns: int
 
 
@@ -48,11 +48,13 @@ class _Outputs(NamedTuple):
     """Samples of one hop's output. It is known `durations_ns` after the order, and `ages_ns` after its first herald.
 
     The second inputs of its last round and of the failed tries before it take `second_inputs_ns`, with those rounds.
+    Its last pair takes `last_pairs_ns`, with the rounds that follow.
     """
 
     durations_ns: Floats
     ages_ns: Floats
     second_inputs_ns: Floats
+    last_pairs_ns: Floats
     busy_ns: Floats
     states: Floats
 
@@ -94,7 +96,7 @@ def sample_generation(
             for link in testbed.list_route_links(route)
         ),
         tuple(spec.gate_duration_ns + spec.measurement_duration_ns for spec in processors),
-        tuple(count > 2 * MAX_ROUND_COUNT for count in slot_counts),
+        tuple(max(2 * (round_count + 1) - count, 0) for count in slot_counts),
         int(_WINDOW_RATIO ** math.floor(math.log(window_ns, _WINDOW_RATIO))) if window_ns > 0 else window_ns,
     )
     return _sample_line(line, swapping, round_count, tuple(booking_counts), min_probability)
@@ -107,13 +109,13 @@ def _sample_line(
     quality, measurements_ns, hop_count = swapping.quality, np.array(line.measurements_ns), len(line.links)
     assert quality is not None
     outputs = _sample_hops(line, quality.noise.coherence_ns, round_count)
-    durations_ns, ages_ns, _, busy_ns, states = outputs
+    durations_ns, ages_ns, _, _, busy_ns, states = outputs
     for position, count in enumerate(booking_counts):
         ranks = _get_order(hop_count + 1 + position) % count
         # The wait has the mean and the variance of that many other outputs.
         mean_ns = busy_ns[position].mean()
         durations_ns[position] += ranks * mean_ns + ranks**0.5 * (np.roll(busy_ns[position], 1) - mean_ns)
-    if round_count == MAX_ROUND_COUNT and not swapping.is_sequential:
+    if round_count and not swapping.is_sequential:
         _add_turns(line, outputs, quality.noise.coherence_ns)
     heralds_ns = durations_ns.cumsum(axis=0) if swapping.is_sequential else durations_ns
     offsets_ns = np.cumsum([0.0, *(link.delay_ns for link in line.links)])[:, None]
@@ -174,14 +176,18 @@ def describe_quality_defect(
 
 
 def _add_turns(line: _Line, outputs: _Outputs, coherence_ns: int) -> None:
-    """Delay the later of two hops that make their second inputs at once, if their common processor lacks the slots."""
+    """Delay the later of two hops that need the same slots of their common processor at once.
+
+    If one slot is missing, they take turns for their last pairs. If two are, they do so for their second inputs.
+    """
     # A delayed hop may then overlap its other neighbor, so the second pass goes back.
     for position in (*range(1, len(line.links)), *range(len(line.links) - 2, 0, -1)):
-        if not line.has_capacity[position]:
+        if missing_count := line.missing_slot_counts[position]:
             hops = slice(position - 1, position + 1)
             ends_ns = outputs.durations_ns[hops]
-            starts_ns = ends_ns - outputs.second_inputs_ns[hops]
-            waits_ns = _TURN_FACTOR * (ends_ns[::-1] - starts_ns).clip(min=0) * (starts_ns >= starts_ns[::-1])
+            starts_ns = ends_ns - (outputs.last_pairs_ns if missing_count == 1 else outputs.second_inputs_ns)[hops]
+            is_later = np.stack((starts_ns[0] > starts_ns[1], starts_ns[0] <= starts_ns[1]))
+            waits_ns = _TURN_FACTOR * (ends_ns[::-1] - starts_ns).clip(min=0) * is_later
             outputs.durations_ns[hops] += waits_ns
             outputs.ages_ns[hops] += waits_ns
             # Both halves of the first input wait, and the last round detects two of their three errors.
@@ -211,7 +217,7 @@ def _sample_outputs(link: LinkSpec, measurement_ns: int, coherence_ns: int, roun
     busy_ns = link.attempt_period_ns * np.floor(np.log1p(-generator.random(count)) / log_failure + 1)
     states = np.full((3, count), convert_to_werner(link.initial_fidelity))
     durations_ns, ages_ns, round_ns = busy_ns + 2 * link.delay_ns, np.zeros(count), measurement_ns + link.delay_ns
-    second_inputs_ns = ages_ns
+    second_inputs_ns, last_pairs_ns = ages_ns, durations_ns
     for _ in range(round_count):
         kept, measured = slice(0, len(busy_ns) - 1, 2), slice(1, None, 2)
         probabilities, output = purify_states(
@@ -223,13 +229,15 @@ def _sample_outputs(link: LinkSpec, measurement_ns: int, coherence_ns: int, roun
             np.array(output)[:, is_success],
             (ages_ns[kept] + durations_ns[measured] + round_ns)[is_success],
         )
+        last_pairs_ns = (last_pairs_ns[measured] + round_ns)[is_success]
         second_inputs_ns = np.diff((durations_ns[measured] + round_ns).cumsum()[is_success], prepend=0)
         durations_ns, busy_ns = (
             np.diff(times_ns.cumsum()[is_success], prepend=0)
             for times_ns in (durations_ns[kept] + durations_ns[measured] + round_ns, busy_ns[kept] + busy_ns[measured])
         )
     indices = np.arange(_SAMPLE_COUNT) % len(busy_ns)
-    return _Outputs(*(column[..., indices] for column in (durations_ns, ages_ns, second_inputs_ns, busy_ns, states)))
+    columns = (durations_ns, ages_ns, second_inputs_ns, last_pairs_ns, busy_ns, states)
+    return _Outputs(*(column[..., indices] for column in columns))
 
 
 def _sum_storage_ns(heralds_ns: Floats, offsets_ns: Floats, measurements_ns: Floats) -> Floats:

@@ -5,10 +5,11 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from qlease.model.program import Demand, RunOptions
-from qlease.model.purification import count_required_slots
+from qlease.model.purification import add_later_links, count_required_slots
 from qlease.model.settings import Settings
 from qlease.model.slots import build_backbone_testbed, compute_booking_limit, compute_slot_share, count_backbone_slots
 from qlease.model.swapping import Swapping, choose_generation_step, choose_swapping
@@ -129,8 +130,14 @@ class RouteModel:
         return self._lifetime_models[pair_lifetime_ms]
 
     def choose_swapping(self, demand: Demand) -> Swapping:
-        """A wide program queues behind itself, and a deadline must hold when others arrive."""
-        swapping = choose_swapping(self.testbed, self.settings, demand.options, demand.pair_noise)
+        """A wide program queues behind itself, and a deadline must hold when others arrive.
+
+        A demand without `pair_lifetime_ms` may be on a shard of release 0.7.0, whose plans lack the added links.
+        """
+        noise = demand.pair_noise
+        if noise is not None and demand.pair_lifetime_ms is not UNSET:
+            noise = add_later_links(noise, self.testbed)
+        swapping = choose_swapping(self.testbed, self.settings, demand.options, noise)
         if swapping.quality and (demand.deadline_s is not None or demand.parallelism >= 2):
             return swapping._replace(quality=swapping.quality._replace(is_contended=True))
         return swapping
