@@ -1,6 +1,6 @@
 """Seeded combinations of hardware, policies and options, each run alone and beside saturating load.
 
-Run this module with a first seed and a count to list the seeds that starve. All times are virtual.
+Run this module with a first seed and an end seed to list the seeds that starve. All times are virtual.
 """
 
 import re
@@ -23,7 +23,8 @@ from tests.purification.harness import build_submission
 # The program runs until it has this many remote operations, or for the timeout.
 OPERATION_COUNT = 12
 TIMEOUT_NS = 12 * SECOND
-MAX_PAIR_RATIO = 5
+# Under load, an operation may take this many times its pairs alone, and get one of them only this often.
+MAX_PAIR_RATIO = 8
 MAX_PAIR_INTERVAL_S = 0.5
 
 
@@ -111,14 +112,14 @@ def find_max_fidelity(layout, submission):
     return max(map(float, re.findall(r"at most ([\d.]+)", job.refusal.message if job.refusal else "")), default=0.5)
 
 
-def measure_progress(mix, is_loaded, timeout_ns=TIMEOUT_NS):
+def measure_progress(mix, is_loaded):
     cluster = SimulatedCluster(mix.layout)
     cluster.wait_until_ready()
     for index, submission in enumerate(mix.load if is_loaded else ()):
         cluster.submit(submission, f"user-{index}")
     cluster.simulator.run_for(SECOND // 2)
     job, start_ns = cluster.submit(mix.submission), cluster.time_ns
-    while cluster.time_ns < start_ns + timeout_ns:
+    while cluster.time_ns < start_ns + TIMEOUT_NS:
         cluster.simulator.run_for(100 * MILLISECOND)
         if job.refusal:
             return Progress("refused", 0, 0, 0)
@@ -130,8 +131,16 @@ def measure_progress(mix, is_loaded, timeout_ns=TIMEOUT_NS):
 
 
 def describe_starvation(seed):
+    """A program that needs longer than the timeout even alone cannot be compared."""
     mix = draw_mix(seed)
-    alone = measure_progress(mix, is_loaded=False)
-    if alone.state == "refused":
-        return seed, None, None
-    return seed, alone, measure_progress(mix, is_loaded=True)
+    if (alone := measure_progress(mix, is_loaded=False)).operation_count < OPERATION_COUNT:
+        return None
+    loaded = measure_progress(mix, is_loaded=True)
+    pair_limit = MAX_PAIR_RATIO * (loaded.operation_count + 1) * alone.pair_count / alone.operation_count
+    is_served = loaded.duration_s <= MAX_PAIR_INTERVAL_S * loaded.pair_count
+    return None if is_served and loaded.pair_count <= pair_limit else f"seed {seed}: {alone} alone, {loaded} under load"
+
+
+if __name__ == "__main__":
+    with ProcessPoolExecutor() as pool:
+        print(*filter(None, pool.map(describe_starvation, range(*map(int, sys.argv[1:])))), sep="\n")

@@ -3,10 +3,12 @@
 import itertools
 from random import Random
 from types import NoneType
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
+from qlease.catalog.controllers.map_changes import MapController
 from qlease.model.errors import (
     ConflictError,
     InvalidInputError,
@@ -383,15 +385,41 @@ def test_gateway_that_gets_no_probe_compiles_for_the_updated_testbed():
 
 def test_testbed_update_waits_for_a_program_that_is_pinned_to_a_removed_processor_meanwhile():
     cluster = create_cluster(build_line_testbed(3))
-    assert cluster.wait_until_ready()
+    cluster.submit(build_program((0, 1)))
+    assert cluster.run_until_done(TIMEOUT_NS)
     heal_partition = cluster.simulator.partition_network(["relay-1-c0"], cluster.groups[0])
-    send_change(cluster, relay_count=2, **list_testbed_fields(cluster.layout, build_line_testbed(2)))
+    # The admission has not committed when the update is checked.
     program = generate_mirror_program(Random(0), partition=[1, 2], gate_count=50, pinned=True, executions=50)
     job = cluster.submit(program.submission, expected=program.expected)
+    send_change(cluster, relay_count=2, **list_testbed_fields(cluster.layout, build_line_testbed(2)))
     wait_for_results(cluster, job, TIMEOUT_NS)
     heal_partition()
     assert cluster.run_until_done(120 * SECOND) and job.status.state == "completed"
     assert cluster.simulator.wait_until(lambda: cluster.layout.testbed_version == 2, TIMEOUT_NS)
+
+
+@pytest.mark.parametrize("has_regions", [False, True])
+def test_program_that_is_pinned_to_a_removed_processor_at_the_last_commit_is_refused(has_regions):
+    settings = {"unavailable_timeout_s": 2}
+    cluster = RegionalCluster(**settings) if has_regions else create_cluster(build_line_testbed(6), **settings)
+    cluster.submit(build_program((0, 1)))
+    assert cluster.run_until_done(TIMEOUT_NS)
+    program = generate_mirror_program(Random(0), [4, 5], 50, pinned=True, executions=50)
+    jobs, propose_map = [], MapController.propose_map
+
+    def submit_before_switch(controller, cluster_map):
+        if cluster_map.layout.testbed_version == 1 or jobs:
+            propose_map(controller, cluster_map)
+        else:
+            controller._is_proposing = True
+            jobs.append(cluster.submit(program.submission))
+            cluster.simulator.schedule(cluster.time_ns + 10 * MILLISECOND, propose_map, controller, cluster_map)
+
+    with patch.object(MapController, "propose_map", submit_before_switch):
+        smaller = replace(cluster.layout.testbed, processor_count=5, links=cluster.layout.testbed.links[:4])
+        send_change(cluster, **list_testbed_fields(cluster.layout, smaller))
+        assert cluster.simulator.wait_until(lambda: jobs and jobs[0].is_done, TIMEOUT_NS)
+    assert jobs[0].refusal and "removes the pinned processor 5" in jobs[0].refusal.message
 
 
 @pytest.mark.parametrize("cut_duration_s", [2, 15])

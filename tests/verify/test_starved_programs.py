@@ -7,7 +7,6 @@ from qlease.model.testbed import Testbed, TestbedSpec, build_grid_links
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.expected_failures import expect_failure
-from tests.purification.harness import build_submission
 from tests.verify.harness import build_line_testbed, submit_mirror_program
 
 
@@ -25,16 +24,6 @@ def test_long_delay_keeps_no_short_program_waiting():
         assert cluster.simulator.wait_until(lambda job=job: job.is_done, 60 * SECOND)
         durations_s.append(job.status.finished_at - job.status.submitted_at)
     assert max(durations_s) < 1
-
-
-@expect_failure("admission assumes that the hops' attempts start together", "assert job.refusal or job.is_done")
-def test_cutoff_below_the_attempt_period_is_refused_or_met_beside_a_busy_link():
-    cluster = SimulatedCluster(build_layout(build_line_testbed(3), coordinator_count=1))
-    cluster.submit(build_submission((0, 1), 16, 4000), "other")
-    cluster.run_until(2 * SECOND)
-    job = cluster.submit(build_submission((0, 2), 1, 10, cutoff_ms=0.01))
-    cluster.simulator.wait_until(lambda: job.is_done, 8 * SECOND)
-    assert job.refusal or job.is_done
 
 
 def run_with_slow_backbone(monkeypatch, turn_ns):

@@ -23,7 +23,6 @@ from qlease.verify.audit.trace_checks import TraceChecker
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulation.audit import SimulatedAuditor, group_events, group_run_traces
 from qlease.verify.simulation.map_changes import SimulatedOperator, list_testbed_fields
-from tests.expected_failures import expect_failure
 from tests.verify.harness import assert_no_violation, create_cluster, submit_mirror_program, wait_for_results
 from tests.verify.test_finality import drop_reports
 
@@ -156,7 +155,6 @@ def test_minimum_fidelity_uses_each_links_own_fidelity_after_a_link_is_removed()
     assert {len(result.pairs) for result in list_remote_results(cluster, last)} == {1}
 
 
-@expect_failure("its demand has the fidelities of its own version's links only", 'job.status.state == "completed"')
 @pytest.mark.parametrize("options", [{"min_pair_fidelity": 0.9}, {"purification_rounds": 1}], ids=str)
 def test_program_with_a_fidelity_option_resumes_on_added_links(options):
     first = TestbedSpec(processor_count=3, links=((0, 1), (1, 2)))
@@ -168,6 +166,20 @@ def test_program_with_a_fidelity_option_resumes_on_added_links(options):
     assert cluster.run_until_done(TIMEOUT_NS)
     assert job.status.state == "completed", job.status.error
     assert len(list_remote_results(cluster, job)[-1].route) == 2
+
+
+def test_minimum_fidelity_holds_on_a_poor_added_link():
+    first = TestbedSpec(processor_count=3, links=((0, 1), (1, 2)))
+    cluster = create_cluster(first, unavailable_timeout_s=2)
+    program = generate_mirror_program(Random(0), (0, 2), 40, pinned=True, executions=10)
+    auditor, job = SimulatedAuditor(cluster), cluster.submit(replace(program.submission, min_pair_fidelity=0.91))
+    wait_for_results(cluster, job, TIMEOUT_NS)
+    overrides = (LinkOverride((0, 2), initial_fidelity=0.9),)
+    update_testbed(cluster, replace(first, links=((0, 1), (0, 2)), link_overrides=overrides))
+    assert_no_violation(auditor.audit_after_recovery())
+    results = list_remote_results(cluster, job)
+    assert job.status.state == "completed" and min(result.fidelity for result in results) >= 0.91
+    assert len(results[-1].route) == len(results[-1].pairs) == 2 and results[-1].fidelity < 0.93
 
 
 def test_record_has_the_settings_of_its_submission():

@@ -277,6 +277,8 @@ class MapController:
                 target.device_version,
             )
             self._replica.propose(encode_command(AddTestbed(TestbedVersion(target.testbed_version, *devices))))
+        if leader.scheduler is not None:
+            leader.scheduler.admission.conditions.target_processor_count = target.public_testbed.processor_count
         if change is None or self._is_proposing:
             return
         if self.place_nodes is not None and not current.addresses.keys() >= set(target.list_node_names()):
@@ -303,7 +305,9 @@ class MapController:
     def _count_waiting_ticks(self, current: ClusterMap, change: MapChange) -> int:
         """Return for how long the phase of `change` continues without a blocker."""
         if change.phase == "starting":
-            return 0
+            # By then, each scheduler has the map or has stopped, and its last pinned programs are blockers.
+            counts = [layout.public_testbed.processor_count for layout in (current.layout, change.other_layout)]
+            return _SILENT_TICKS * (counts[1] < counts[0])
         is_new_testbed = current.layout.testbed_version != change.other_layout.testbed_version
         has_old_gateway = is_new_testbed and any(map(self.is_silent, current.layout.list_gateways()))
         has_old_heralds = _moves_heralds(current.layout, change.other_layout)

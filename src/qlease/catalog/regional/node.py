@@ -57,6 +57,7 @@ class SchedulerNode:
         self.environment = environment
         self.scheduler: Scheduler | None = None
         self.is_map_changing = False
+        self._target_layout = layout
         self._has_real_hosts = has_real_hosts
         self._tick_count = self._report_count = 0
         # The active node, if it has not answered this standby's last probe.
@@ -68,6 +69,7 @@ class SchedulerNode:
 
     def apply_map(self, cluster_map: ClusterMap) -> None:
         self.is_map_changing = cluster_map.change is not None
+        self._target_layout = cluster_map.target_layout
         if (layout := cluster_map.get_node_layout(self.environment.name)) != self._layout:
             self._close_session()
             self._load_layout(layout)
@@ -193,6 +195,7 @@ class SchedulerNode:
             for shard in conditions.memory
             if reconciler.is_following(shard) and not reconciler.shards[shard].is_reachable
         }
+        scheduler.admission.conditions.target_processor_count = self._target_layout.public_testbed.processor_count
         scheduler.apply_conditions(conditions, TICK_NS * self._time_scale / SECOND)
 
     def _advance_scheduler(self, scheduler: Scheduler) -> int:

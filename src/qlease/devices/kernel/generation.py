@@ -106,7 +106,11 @@ def _align_attempt(tables: Tables, index: int) -> bool:
     owner, position = tables.nodes[request].owner, tables.nodes[request].argument
     if request == 0 or not tables.attempts[owner].has_timed_out:
         return False
-    delay_ns = (tables.hops[owner, position].start_ns - now_ns) % generator.period_ns
+    order_ns = tables.hops[owner, position].start_ns
+    if tables.attempts[owner].round_count and generator.start_ns > order_ns:
+        # Hops that purify also wait for each other's slots on an idle route, and then begin at their credits.
+        return False
+    delay_ns = (order_ns - now_ns) % generator.period_ns
     if delay_ns:
         _schedule_birth(tables, index, now_ns, now_ns + delay_ns)
     return bool(delay_ns)

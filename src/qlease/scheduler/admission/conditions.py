@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from qlease.ledger.memory import estimate_state_bytes
-from qlease.model.errors import OverloadedError, Resource
+from qlease.model.errors import OverloadedError, ProgramRefusedError, Resource
 from qlease.model.settings import Settings
 from qlease.protocol.low_disk import LOW_DISK_REMEDY, compute_usable_bytes
 from qlease.scheduler.reservations.program import ScheduledProgram
@@ -33,6 +33,7 @@ class Conditions:
     """`capacity` is the goodput while the cluster is saturated, and None otherwise.
 
     The sampling figures are keyed by user, and cover the programs that have finished on the testbed.
+    The testbed has `target_processor_count` processors after the change in progress.
     """
 
     free_disk_bytes: int | None = None
@@ -43,6 +44,13 @@ class Conditions:
     sampling_counts: Counter[str] = field(default_factory=Counter)
     capacity: float | None = None
     commit_latency_ns: int = 0
+    target_processor_count: int | None = None
+
+    def check_pinned_processors(self, programs: Iterable[ScheduledProgram]) -> None:
+        """An update waits for the programs that are pinned to a processor which it removes, so no more may arrive."""
+        processor = max(max(program.demand.pinned_processors or [0]) for program in programs)
+        if self.target_processor_count is not None and processor >= self.target_processor_count:
+            raise ProgramRefusedError(f"an update of the testbed removes the pinned processor {processor}")
 
     def check_disk(self, settings: Settings) -> None:
         free_bytes, minimum_mib = self.free_disk_bytes, settings.min_free_disk_mib

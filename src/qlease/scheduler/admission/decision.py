@@ -104,6 +104,7 @@ class Admission:
             return
         # Other programs may have been admitted between the steps above.
         self.memory.check_programs(programs)
+        self.conditions.check_pinned_processors(programs)
         self._check_quota(program.user, len(programs))
         disk_bytes = estimate_disk_bytes(member.demand for member in programs) + estimate_circuit_bytes(programs)
         self.conditions.check_disk_reservation(self._settings, disk_bytes, self._shard_count)

@@ -178,7 +178,8 @@ def describe_quality_defect(
 def _add_turns(line: _Line, outputs: _Outputs, coherence_ns: int) -> None:
     """Delay the later of two hops that need the same slots of their common processor at once.
 
-    If one slot is missing, they take turns for their last pairs. If two are, they do so for their second inputs.
+    If one slot is missing, they take turns for their last pairs. If two are, they do so for their second inputs, and
+    the earlier hop's last pair also takes a slot that the later one needs for its first input.
     """
     # A delayed hop may then overlap its other neighbor, so the second pass goes back.
     for position in (*range(1, len(line.links)), *range(len(line.links) - 2, 0, -1)):
@@ -187,7 +188,8 @@ def _add_turns(line: _Line, outputs: _Outputs, coherence_ns: int) -> None:
             ends_ns = outputs.durations_ns[hops]
             starts_ns = ends_ns - (outputs.last_pairs_ns if missing_count == 1 else outputs.second_inputs_ns)[hops]
             is_later = np.stack((starts_ns[0] > starts_ns[1], starts_ns[0] <= starts_ns[1]))
-            waits_ns = _TURN_FACTOR * (ends_ns[::-1] - starts_ns).clip(min=0) * is_later
+            min_waits_ns = (missing_count > 1) * outputs.last_pairs_ns[hops][::-1]
+            waits_ns = np.maximum(_TURN_FACTOR * (ends_ns[::-1] - starts_ns), min_waits_ns) * is_later
             outputs.durations_ns[hops] += waits_ns
             outputs.ages_ns[hops] += waits_ns
             # Both halves of the first input wait, and the last round detects two of their three errors.
