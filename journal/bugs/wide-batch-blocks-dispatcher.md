@@ -7,4 +7,5 @@
 - Option not taken: ending the cycle after one costly plan. The first blocked programs would be due again by then, and later ones might never be planned.
 - Cost: one more review for each costly plan at most, and narrow programs can take qubits ahead of wide ones that have no reservation.
 - Test: `test_batch_starts_after_at_most_one_further_wide_plan`.
-- Still open: a wide program waits for the wide ones of the cycle in progress. The batch's admission also [caused elections](wide-batch-caused-elections.md).
+- Another user's wide program still waited for the whole cycle, up to 50 s. Each review now also plans other users' wide programs, in the fair order, for up to 0.2 s. The test is the `wide` case of `test_batch_starts_after_at_most_one_further_wide_plan`.
+- The batch's admission also [caused elections](wide-batch-caused-elections.md).

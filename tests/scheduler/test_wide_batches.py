@@ -4,20 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.scheduler.reservations.program import ScheduledProgram
-from tests.expected_failures import expect_failure
 from tests.scheduler.demands import build_demand, list_complete_edges
 from tests.scheduler.steps import run_steps
 from tests.scheduler.test_admission import BELL, Scheduler
 
 WIDE = build_demand(list_complete_edges(12))
-WAITS_FOR_CYCLE = expect_failure("a wide program waits for the cycle in progress", "<= planned_count + 1")
 
 
-@pytest.mark.parametrize(
-    "demand",
-    [BELL, replace(BELL, deadline_s=100.0), pytest.param(WIDE, marks=WAITS_FOR_CYCLE)],
-    ids=["narrow", "deadline", "wide"],
-)
+@pytest.mark.parametrize("demand", [BELL, replace(BELL, deadline_s=100.0), WIDE], ids=["narrow", "deadline", "wide"])
 def test_batch_starts_after_at_most_one_further_wide_plan(demand):
     scheduler = Scheduler()
 

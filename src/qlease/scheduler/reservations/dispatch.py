@@ -4,6 +4,7 @@
 A program that cannot start never holds back those behind it, except through a reservation in `backfill`.
 """
 
+import functools
 import itertools
 import math
 from collections.abc import Callable, Iterator
@@ -277,7 +278,8 @@ class Dispatcher:
             if read_time_s and is_costly_to_plan(program.demand) and read_time_s() >= reviewed_at_s + _MAX_COSTLY_RUN_S:
                 self.advance_time(now_s := read_time_s())
                 self._refresh_order()
-                yield from self._run_cycles(now_s, True, self._sort_cheap_waiting)
+                sort_others = functools.partial(self._sort_for_review, program.user, read_time_s, now_s)
+                yield from self._run_cycles(now_s, True, sort_others)
                 reviewed_at_s = read_time_s()
             if not program.is_waiting:
                 continue
@@ -302,18 +304,25 @@ class Dispatcher:
                     may_preempt = self.capacity.check_running_count() is None
         return has_preempted, now_s
 
-    def _sort_cheap_waiting(self) -> Iterator[ScheduledProgram]:
-        """Omit the programs that are costly to plan, except deadlines with a reserved plan that can or must start."""
+    def _sort_for_review(
+        self, cycle_user: str, read_time_s: Callable[[], float], start_s: float
+    ) -> Iterator[ScheduledProgram]:
+        """Return the programs to review before a cycle plans the next costly one of `cycle_user`.
 
-        def is_cheap(program: ScheduledProgram) -> bool:
+        Other users' costly programs get as long as that cycle does. A reserved plan that can or must start is cheap.
+        """
+
+        def is_included(program: ScheduledProgram) -> bool:
             if not is_costly_to_plan(program.demand):
+                return True
+            if program.user != cycle_user and read_time_s() < start_s + _MAX_COSTLY_RUN_S:
                 return True
             plan = self._get_reserved_plan(program)
             return plan is not None and (
                 self.deadlines.is_urgent(program) or not self._find_blocker(program, plan.footprint)
             )
 
-        return (program for program in self._sort_waiting() if program.is_waiting and is_cheap(program))
+        return (program for program in self._sort_waiting() if program.is_waiting and is_included(program))
 
     def _sort_waiting(self) -> Iterator[ScheduledProgram]:
         """Return the urgent deadlines, the reservations, the other deadlines, the suspended programs, and the rest."""
