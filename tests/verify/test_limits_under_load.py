@@ -19,11 +19,22 @@ def test_cutoff_below_the_attempt_period_is_met_beside_a_busy_link():
 
 @pytest.mark.parametrize(
     "seed",
-    [5, 82, 124, 184],
-    ids=["deterministic links", "purified on a busy link", "two slots", "two slots and try-release"],
+    [5, 82, 124, 317],
+    ids=["deterministic links", "purified on a busy link", "two slots", "two slots and pools"],
 )
 def test_load_adds_only_a_few_attempts_for_each_that_is_needed_alone(seed):
     assert describe_starvation(seed) is None
+
+
+@pytest.mark.parametrize("protocol", ["window", "calendar", "try-release", "wound-wait"])
+def test_one_hop_gates_get_their_turn_beside_wide_purifying_programs(protocol):
+    cluster = start_cluster(build_line(1, link_delay_us=30), claim_protocol=protocol)
+    for user in ("first", "second"):
+        cluster.submit(build_submission((0, 1), 8, 1000, purification_rounds=1), user)
+    cluster.run_until(2 * SECOND)
+    job = cluster.submit(build_submission((0, 1), 1, 20))
+    assert cluster.simulator.wait_until(lambda: job.is_done, SECOND)
+    assert job.status.state == "completed"
 
 
 def test_wide_program_does_not_keep_its_own_links_out_of_phase():

@@ -83,21 +83,20 @@ def book_next_attempt(tables: Tables, run: int, first_route: int) -> None:
     """Book the most urgent attempt between two parts, or have their queue wait for a resource that blocks it.
 
     It takes the least contended of the routes with capacity, and among equals the first in its own order.
+    A claim that travels along its route finds the capacity itself, so it waits here only for one-hop requests.
     """
     record = tables.runs[run]
     queue = tables.routes[record.first_route + first_route]
     index = tables.nodes[queue.waiters].owner
     attempt, best_count, best_blocker, best_slot_count = tables.attempts[index], NEVER_NS, 0, 0
     attempt.deadline_ns = _get_queue_deadline_ns(tables, run, first_route)
-    claims_by_hop = tables.counters[0].protocol >= TRY_RELEASE and not attempt.is_exclusive
+    claims_by_hop = tables.counters[0].protocol >= TRY_RELEASE
     best_offset, best_contention = -1, NEVER_NS
     for offset in range(tables.rows[record.first_row + attempt.first_row].route_count):
         route = get_route(tables, attempt, offset)
         contention = 0 if claims_by_hop else _measure_contention(tables, attempt, route)
         if needs_booking(route) and contention < best_contention:
-            blocker_count, blocker, slot_count = (
-                (0, 0, 0) if claims_by_hop else _find_blocker(tables, attempt, route, best_count)
-            )
+            blocker_count, blocker, slot_count = _find_blocker(tables, attempt, route, best_count)
             if blocker_count == 0:
                 best_offset, best_contention, best_count = offset, contention, 1
                 if contention == 0:
@@ -263,9 +262,10 @@ def _is_processor_blocked(tables: Tables, index: int, deadline_ns: int, slot_cou
     processor = tables.processors[index]
     may_exceed = slot_count == _ALL_SLOTS or _is_overdue(tables, processor, deadline_ns)
     needed_count = 0 if may_exceed else min(max(slot_count, 1), processor.claim_limit)
-    if processor.claimed_count + needed_count > _get_claim_limit(tables, processor, slot_count == _END_SLOT):
+    claimed_count = 0 if tables.counters[0].protocol >= TRY_RELEASE else processor.claimed_count + needed_count
+    if claimed_count > _get_claim_limit(tables, processor, slot_count == _END_SLOT):
         return True
-    is_overbooking = processor.claimed_count + needed_count > processor.claim_limit + 1
+    is_overbooking = claimed_count > processor.claim_limit + 1
     waiter = find_first_waiter(tables, ~index) if is_overbooking else 0
     if waiter and tables.nodes[waiter].value != _END_SLOT and tables.nodes[waiter].key < deadline_ns:
         return True
@@ -289,9 +289,8 @@ def _book_route(tables: Tables, index: int) -> None:
         processor.swap_claim_count += hop.has_swap_claim
         processor.booked_deadline_ns = attempt.deadline_ns
         if position < attempt.hop_count:
-            link = tables.links[hop.link]
             book_link(tables, attempt, hop)
-            link.booked_deadline_ns, link.booking_turn = attempt.deadline_ns, 1 - (1 << attempt.round_count)
+            tables.links[hop.link].booked_deadline_ns = attempt.deadline_ns
     _start_route(tables, index)
     serve_queue(tables, attempt)
 

@@ -19,9 +19,8 @@ MAX_CONTENDED_TIMEOUT_COUNT: Final = 4
 
 @jit
 def choose_exclusion(tables: Tables, attempt: Record) -> None:
-    """Decide whether the try after the failed `attempt` is exclusive. Pools and `greedy` have no claims for that."""
-    counters = tables.counters[0]
-    has_claims = counters.commit_ns < 0 and counters.protocol != GREEDY
+    """Decide whether the try after the failed `attempt` is exclusive. `greedy` has no claims for that."""
+    has_claims = tables.counters[0].protocol != GREEDY
     attempt.is_exclusive = has_claims and attempt.contended_timeout_count >= MAX_CONTENDED_TIMEOUT_COUNT
     if attempt.is_exclusive:
         attempt.contended_timeout_count = 0

@@ -124,7 +124,9 @@ def count_waiting_halves(processor: Record, route: Record, position: int) -> int
 def book_link(tables: Tables, attempt: Record, hop: Record) -> None:
     """A hop that purifies takes its link for longer, while the pairs of other bookings age."""
     hop.is_booked = 1 + attempt.round_count * (attempt.hop_count > 1)
-    tables.links[hop.link].booked_count += hop.is_booked
+    link = tables.links[hop.link]
+    link.booked_count += hop.is_booked
+    link.booking_turn = 1 - (1 << attempt.round_count)
 
 
 @jit
@@ -158,10 +160,18 @@ def _schedule_exclusion(tables: Tables, index: int, start_ns: int) -> int:
         processor = tables.processors[tables.hops[index, position].processor]
         schedule_event(tables, start_ns, BEGIN_EXCLUSION, index, position)
         for port in range(processor.first_port, processor.first_port + processor.port_count):
-            end_ns = max(end_ns, start_ns + tables.links[tables.ports[port]].delay_ns + processor.measurement_ns + 1)
+            end_ns = max(end_ns, start_ns + _compute_hold_ns(tables, tables.ports[port]) + processor.measurement_ns + 1)
     for position in range(tables.attempts[index].hop_count + 1):
         schedule_event(tables, end_ns + tables.counters[0].overdue_ns, END_EXCLUSION, index, position)
     return end_ns
+
+
+@jit
+def _compute_hold_ns(tables: Tables, index: int) -> int:
+    """Return a bound on the time from a one-hop birth to its measurements. With pools, it waits for its reservation."""
+    link, commit_ns = tables.links[index], tables.counters[0].commit_ns
+    trip_ns = tables.processors[link.first_end].delay_ns + tables.processors[link.second_end].delay_ns
+    return int(link.delay_ns + (commit_ns >= 0) * (commit_ns + trip_ns))
 
 
 @jit
