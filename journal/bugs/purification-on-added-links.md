@@ -1,11 +1,16 @@
-# A program that purifies cannot resume on an added link (open)
+# A program that purifies could not resume on an added link
 
 Found by a model that tested testbed updates.
 
-**Symptom.** An update removes a link of a running program's only route and adds another route. With `purification_rounds` or `min_pair_fidelity`, the program fails after `unavailable_timeout_s`: "a link is newer than the program's version of the testbed".
+**Symptom.** An update removed a link of a running program's only route and added another route. With `purification_rounds` or `min_pair_fidelity`, the program failed after `unavailable_timeout_s`.
 
-**Cause.** Its demand has the fidelities of its own version's links only, and the planner takes no link whose fidelity it does not know.
+**Cause.** Its demand has the fidelities of its own version's links only, and the planner took no link whose fidelity it did not know.
 
-**What a fix needs.** The demand would carry its version's default fidelity for added links, as [added processors](program-used-another-testbed-version.md) get its default noise. Nothing has been tried.
+**Fix.** The shard adds the fidelity with which each later link was added to the run's plan, so the devices enforce the minimum with the value that the results report. The planner adds the present fidelities.
+Programs from before protocol version 10 keep the old rule, because their shard may still run 0.7.0.
 
-**Test.** `test_program_with_a_fidelity_option_resumes_on_added_links`, an expected failure.
+The version's default fidelity was the first idea. It would have reported a poor added link as a good one.
+
+**What remains.** A regional scheduler has no history of the testbed. If a second update changes an added link's fidelity, the planner chooses routes and rounds for the new value. A program that then cannot reach its minimum fails as stalled.
+
+**Tests.** `test_program_with_a_fidelity_option_resumes_on_added_links` and `test_minimum_fidelity_holds_on_a_poor_added_link`.

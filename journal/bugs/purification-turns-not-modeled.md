@@ -1,0 +1,16 @@
+# Admission accepted limits that purifying hops with few slots cannot reach
+
+Found by a model, with a seeded search that runs the kernel at the tightest cutoff or the highest minimum that admission accepts: `python -m tests.purification.admission_limits FIRST END`.
+
+**Symptom.** On an idle testbed with three slots, a program with one round never completed an operation, although admission expected one success in 27 attempts. It also missed its deadline.
+Of 514 accepted routes, 58 took over four times the expected attempts, and most of those never succeeded.
+
+**Cause.** Two hops need `2 * (rounds + 1)` slots of their common processor, or else they take turns. The model knew that only for two rounds on four slots. There it delayed both hops at a tie,
+which cancels out, and ignored that a last pair also takes a slot from the other hop's first input.
+
+**Fix.** The model follows the number of missing slots. Of 2,478 accepted routes, 28 now take over four times the expected attempts, and the worst 24 times. Nearly all are at the limit itself,
+where the estimate rests on three of 2,048 samples.
+
+**Cost.** The model of two rounds on four slots is cautious at its limit, so it refuses some tight cutoffs and minimums that the devices would reach.
+
+**Tests.** `tests/purification/test_admission_limits.py`.
