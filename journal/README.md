@@ -45,6 +45,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [Why links idle under `adjacent`](idle-links.md)
 - [Long and crossing programs](crossing-programs.md)
 - [Purification](purification.md)
+- [Giving a retry an idle route](idle-route-for-retries.md)
 
 ## Ledger
 

@@ -22,6 +22,8 @@ But a ring of 961 parts got a route of 32 hops instead of 11, and a band twice t
 
 `test_search_in_blocks_of_rows_finds_the_same_placement`.
 
-## Still open
+## Small programs
 
-A program with at most 64 connected pairs of parts is searched in one step. If its first placement has no usable route, that step may build the tables of the whole testbed, once.
+A program with at most 64 connected pairs of parts was searched in one step. If its first placement had no usable route, that step built the tables of the whole testbed.
+Such a search now runs in steps too. For eight parts with a short cutoff on 4,096 processors, the longest step fell from 4.3 s to 0.44 s, in single runs.
+The test is `test_search_after_an_unusable_route_runs_in_blocks_of_rows`.

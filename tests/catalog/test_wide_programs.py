@@ -6,6 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from qlease.catalog.planning.tasks import TaskQueue
+from qlease.model.errors import ProgramRefusedError
+from qlease.model.program import RunOptions
 from qlease.model.steps import run_steps
 from qlease.model.testbed import BUILT_IN_TESTBEDS, TestbedSpec, build_grid_links
 from qlease.model.time_units import SECOND
@@ -102,3 +104,14 @@ def test_search_in_blocks_of_rows_finds_the_same_placement(monkeypatch, closes_r
     monkeypatch.setattr(region, "_CELLS_PER_STEP", 1000)
     block_step_count, block_placement = list_steps()
     assert block_placement == placement and block_step_count > step_count + 200
+
+
+def test_search_after_an_unusable_route_runs_in_blocks_of_rows(monkeypatch):
+    monkeypatch.setattr(region, "_CELLS_PER_STEP", 1000)
+    network = build_network(TestbedSpec(processor_count=144, links=build_grid_links(12, 12)))
+    demand = replace(build_demand(list_complete_edges(8), qubit_count=1), options=RunOptions(cutoff_ms=0.01))
+    step_count = 0
+    with pytest.raises(ProgramRefusedError, match="no usable route"):
+        for _ in plan_program(LoadAwarePolicy(), network, demand, Load(network), network.data_qubits):
+            step_count += 1
+    assert step_count > 200

@@ -12,7 +12,9 @@ from tests.purification.harness import build_line
 DETERMINISTIC = {"success_probability": 1, "attempt_period_us": 2000, "initial_fidelity": 0.9}
 
 
-@pytest.mark.parametrize("limit", [("min_pair_fidelity", 0.3, 1.0), ("cutoff_ms", 40.0, 0.0)], ids=["minimum", "cutoff"])
+@pytest.mark.parametrize(
+    "limit", [("min_pair_fidelity", 0.3, 1.0), ("cutoff_ms", 40.0, 0.0)], ids=["minimum", "cutoff"]
+)
 @pytest.mark.parametrize("fields", [{}, DETERMINISTIC], ids=["default", "deterministic"])
 @pytest.mark.parametrize(("round_count", "slot_count"), [(1, 3), (2, 4), (2, 5)])
 def test_limit_is_reached_by_hops_that_take_turns_for_slots(round_count, slot_count, fields, limit):

@@ -87,7 +87,9 @@ def draw_mix(seed):
     )
     count = testbed.processor_count
     has_regions = count >= 6 and testbed.communication_qubits >= MIN_REGIONAL_SLOT_COUNT and random.random() < 0.5
-    layout = build_layout(testbed, 5 if has_regions else 1, False, 1 + has_regions, coordinator_count=1, settings=settings)
+    layout = build_layout(
+        testbed, 5 if has_regions else 1, False, 1 + has_regions, coordinator_count=1, settings=settings
+    )
     options = {} if settings.is_pooling else draw_options(random, has_limit=True)
     submission = build_submission(random.sample(range(count), 2), random.choice((1, 1, 4)), 400, **options)
     load, kind = [], random.choice(("one-hop", "routes", "both"))

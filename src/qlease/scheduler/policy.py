@@ -63,7 +63,7 @@ class PlacementPolicy(abc.ABC):
         """
 
     def prepare_search(self, request: PlacementRequest) -> Iterator[None]:
-        """Fill caches before `choose_processors` gets a program with many edges. Yield every few milliseconds."""
+        """Fill caches before `choose_processors` gets many edges or `unusable_pairs`. Yield every few milliseconds."""
         return iter(())
 
     def choose_routes(

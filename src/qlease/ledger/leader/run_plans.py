@@ -9,6 +9,7 @@ from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.state.program import Program
 from qlease.model.frame import choose_tracking_part
 from qlease.model.placement_check import describe_placement_defect, format_placement_error
+from qlease.model.purification import add_later_links
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND
 from qlease.protocol.ledger_api import FailProgram
@@ -118,6 +119,7 @@ class PlanBuilder:
             is_tracker or (has_frame(blob) and is_controller),
         )
         sections = [FIRST_PART_SECTION + part for part in parts] + [FRAME_SECTION] * is_tracker
+        noise = compiled.demand.pair_noise
         return RunPlan(
             run,
             record.program_id,
@@ -136,7 +138,7 @@ class PlanBuilder:
             is_urgent=compiled.graph.is_urgent,
             has_relaxation=compiled.has_relaxation,
             options=compiled.demand.options,
-            pair_noise=compiled.demand.pair_noise,
+            pair_noise=noise and add_later_links(noise, program.history.testbed),
             lifetime_ns=min(program.history.testbed.lifetime_ns, _MAX_LIFETIME_NS),
             has_deadline=compiled.demand.deadline_s is not None,
             has_barriers=program.executions.has_barriers and self._state.layout.protocol_version >= RELEASE_0_8_VERSION,

@@ -208,7 +208,8 @@ def _apply_policy(policy: PlacementPolicy, request: PlacementRequest, demand: De
 
 
 def _build_plan(policy: PlacementPolicy, request: PlacementRequest, demand: Demand) -> Steps[Plan]:
-    if demand.pinned_processors is None and is_costly_to_plan(demand):
+    # After an unusable route, the search covers the whole testbed.
+    if demand.pinned_processors is None and (is_costly_to_plan(demand) or request.unusable_pairs):
         yield from policy.prepare_search(request)
     processors = demand.pinned_processors or _choose_processors(policy, request)
     if len(processors) > 16:
