@@ -54,7 +54,7 @@ the last few generation times. The others' mean fidelity changed by at most 0.00
 - I expected purification to help `reference` much. One round lifts 13 hops from 0.846 to 0.851, and two to 0.892 at a quarter of the rate. The longer waits cost most of the gain.
 - A page chose the formula of `fidelity` by whether any of its hops was purified. The last digit of an acknowledged line then changed as the page grew, which the fault simulation reported as a broken P3.
 - Admission's sample was within 25% of most runs on ten kinds of hardware, but up to five times too fast for two rounds on four slots, and three times for a wide program with a minimum. It now models both.
-  The turns still have a fitted factor. Under `greedy` it stays up to three times too fast, and a wide program with two rounds on four slots can make no progress at all.
+  [The turns](bugs/purification-turns-not-modeled.md) were corrected later. Under `greedy` it stays up to three times too fast, and a wide program with two rounds on four slots can make no progress at all.
 - I first only dropped unusable routes. On a real cluster, load then sent a three-hop program with a minimum over five hops with two rounds: 48,000 pairs and 49 s, where the short route took 126 and 0.3 s.
   A route may now cost at most twice the best one, with `cutoff_ms` too.
 - The default `executions` took one hop as free of random storage. Two rounds with a memory of 100 ms then scattered 3.3 times their binomial error. `cutoff_ms` with T2 had the same defect.

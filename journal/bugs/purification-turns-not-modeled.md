@@ -8,9 +8,11 @@ Of 514 accepted routes, 58 took over four times the expected attempts, and most 
 **Cause.** Two hops need `2 * (rounds + 1)` slots of their common processor, or else they take turns. The model knew that only for two rounds on four slots. There it delayed both hops at a tie,
 which cancels out, and ignored that a last pair also takes a slot from the other hop's first input.
 
-**Fix.** The model follows the number of missing slots. Of 2,478 accepted routes, 28 now take over four times the expected attempts, and the worst 24 times. Nearly all are at the limit itself,
+**Fix.** The model follows the number of missing slots, and needs its fitted factor no longer. Of 2,484 accepted routes, 33 now take over four times the expected attempts, and the worst 24 times. Nearly all are at the limit itself,
 where the estimate rests on three of 2,048 samples.
 
-**Cost.** The model of two rounds on four slots is cautious at its limit, so it refuses some tight cutoffs and minimums that the devices would reach.
+I first added the other hop's whole last pair to every wait on four slots. That lowered the highest minimum over five hops with two rounds from at least 0.955 to 0.944, so only the overlap counts.
+
+**What remains.** With several consecutive turns on links that always succeed, a cutoff at the limit took up to 65 times the expected attempts. Such a program finishes, but can miss a deadline.
 
 **Tests.** `tests/purification/test_admission_limits.py`.

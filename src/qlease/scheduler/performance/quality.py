@@ -21,8 +21,6 @@ from qlease.scheduler.performance.generation import Generation
 Floats = NDArray[Any]
 
 _SAMPLE_COUNT: Final = 2048
-# Hops that take turns also wait for single slots. This is fitted to the kernel's attempts on two to five hops.
-_TURN_FACTOR: Final = 1.3
 _CACHED_HOP_COUNT: Final = 256
 _CACHED_LINE_COUNT: Final = 2048
 _WINDOW_RATIO: Final = 1.04
@@ -188,8 +186,12 @@ def _add_turns(line: _Line, outputs: _Outputs, coherence_ns: int) -> None:
             ends_ns = outputs.durations_ns[hops]
             starts_ns = ends_ns - (outputs.last_pairs_ns if missing_count == 1 else outputs.second_inputs_ns)[hops]
             is_later = np.stack((starts_ns[0] > starts_ns[1], starts_ns[0] <= starts_ns[1]))
-            min_waits_ns = (missing_count > 1) * outputs.last_pairs_ns[hops][::-1]
-            waits_ns = np.maximum(_TURN_FACTOR * (ends_ns[::-1] - starts_ns), min_waits_ns) * is_later
+            waits_ns = (ends_ns[::-1] - starts_ns).clip(min=0) * is_later
+            if missing_count > 1:
+                # The second pair of a first input ends at `starts_ns`, and takes about as long as a last pair.
+                pairs_ns = outputs.last_pairs_ns[hops]
+                first_ns = np.maximum(starts_ns - pairs_ns, (ends_ns - pairs_ns)[::-1])
+                waits_ns = np.maximum(waits_ns, (np.minimum(starts_ns, ends_ns[::-1]) - first_ns) * is_later)
             outputs.durations_ns[hops] += waits_ns
             outputs.ages_ns[hops] += waits_ns
             # Both halves of the first input wait, and the last round detects two of their three errors.
