@@ -180,15 +180,16 @@ def _add_turns(line: _Line, outputs: _Outputs, coherence_ns: int) -> None:
     the earlier hop's last pair also takes a slot that the later one needs for its first input.
     """
     # A delayed hop may then overlap its other neighbor, so the second pass goes back.
-    for position in (*range(1, len(line.links)), *range(len(line.links) - 2, 0, -1)):
+    for step, position in enumerate((*range(1, len(line.links)), *range(len(line.links) - 2, 0, -1)), 1):
         if missing_count := line.missing_slot_counts[position]:
             hops = slice(position - 1, position + 1)
             ends_ns = outputs.durations_ns[hops]
             starts_ns = ends_ns - (outputs.last_pairs_ns if missing_count == 1 else outputs.second_inputs_ns)[hops]
             is_later = np.stack((starts_ns[0] > starts_ns[1], starts_ns[0] <= starts_ns[1]))
             waits_ns = (ends_ns[::-1] - starts_ns).clip(min=0) * is_later
-            if missing_count > 1:
+            if missing_count > 1 and step == position:
                 # The second pair of a first input ends at `starts_ns`, and takes about as long as a last pair.
+                # A delay moves `starts_ns` away from that pair, so only the first pass can tell.
                 pairs_ns = outputs.last_pairs_ns[hops]
                 first_ns = np.maximum(starts_ns - pairs_ns, (ends_ns - pairs_ns)[::-1])
                 waits_ns = np.maximum(waits_ns, (np.minimum(starts_ns, ends_ns[::-1]) - first_ns) * is_later)
