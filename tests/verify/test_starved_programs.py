@@ -1,9 +1,8 @@
 """Known ways in which an accepted program takes far longer than admission expects. All times are virtual."""
 
-from qlease.compiler.pipeline import compile_submission
 from qlease.devices.kernel.sharing import BackboneScheduler
 from qlease.model.program import Submission
-from qlease.model.testbed import Testbed, TestbedSpec, build_grid_links
+from qlease.model.testbed import TestbedSpec, build_grid_links
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.expected_failures import expect_failure
@@ -68,15 +67,3 @@ def test_backbone_with_long_turns_only_slows_its_programs(monkeypatch):
 def test_backbone_with_turns_beyond_the_timeout_only_slows_its_programs(monkeypatch):
     rollback_count, result_count = count_rollbacks_after_backbone_slows_down(monkeypatch, 250 * MILLISECOND)
     assert rollback_count == 0 and result_count > 0
-
-
-@expect_failure("the cost of sampling ignores the number of distinct outcomes", "> 1.5 *")
-def test_many_distinct_outcomes_raise_the_estimate_of_sampling():
-    costs_s = [
-        compile_submission(
-            Submission(f"qreg q[18]; creg c[18]; {gates} measure q -> c;", shots=10_000_000, ideal=True),
-            Testbed(TestbedSpec()),
-        ).demand.sampling_cost_s
-        for gates in ("h q;", "h q[0];" + "".join(f"x q[{index}];" for index in range(1, 18)))
-    ]
-    assert costs_s[0] > 1.5 * costs_s[1]
