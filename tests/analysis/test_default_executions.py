@@ -494,20 +494,21 @@ def test_circuit_whose_counts_are_uniform_gets_few_executions():
 
 
 @pytest.mark.parametrize(
-    ("keys", "swapping"),
+    ("keys", "swapping", "settings"),
     [
-        ({"pair_lifetime_ms": 30}, "sequential"),
-        ({"pair_lifetime_ms": 27}, "parallel"),
-        ({"swap_success_probability": 0.5}, "parallel"),
+        ({"pair_lifetime_ms": 30}, "sequential", Settings()),
+        ({"pair_lifetime_ms": 27}, "parallel", Settings()),
+        ({"swap_success_probability": 0.5, "success_probability": 1, "link_delay_us": 1000}, "parallel", Settings()),
+        ({"swap_success_probability": 0.5}, "parallel", Settings(claim_protocol="try-release")),
     ],
-    ids=["sequential", "short window", "failed swaps"],
+    ids=["sequential", "short window", "failed swaps", "backoffs"],
 )
-def test_executions_cover_the_scatter_of_repeated_attempts(keys, swapping):
+def test_executions_cover_the_scatter_of_repeated_attempts(keys, swapping, settings):
     """Each qubit's phase flips at 1 / (2 T2), so the errors of one wait have a mean of its duration over T2."""
     spec = replace(LINE, coordinator_round_trip_ms=(25, 25), memory_coherence_ms=1e9, t2_ms=1000, **keys)
     options = {"partition": (0, 3), "pinned": True, "swapping": swapping}
-    cluster = VirtualCluster(spec, seed=1)
-    results = cluster.submit(BELL.replace("cx q[0], q[1];", "cx q[0], q[1];" * 300), shots=0, **options).fetch_results()
+    source = BELL.replace("cx q[0], q[1];", "cx q[0], q[1];" * 300)
+    results = VirtualCluster(spec, settings=settings, seed=1).submit(source, shots=0, **options).fetch_results()
     waits_s = (results["measured_at"] - results["ready_at"]).dropna()
-    correlation = compile_source(BELL, spec, **options).demand.default_executions.shot_correlation
-    assert 0.8 < correlation / (waits_s.var() / waits_s.mean()) < 2.5
+    program = compile_submission(Submission(BELL, **options), Testbed(spec), CompileContext(settings))
+    assert 0.8 < program.demand.default_executions.shot_correlation / (waits_s.var() / waits_s.mean()) < 2.5

@@ -15,6 +15,8 @@ from qlease.model.timing import compute_route_timing
 
 # A fidelity may be this much below `min_pair_fidelity`. It covers rounding, and the decay at a time of 1e12.
 FIDELITY_TOLERANCE: Final = 1e-9
+# The longest backoff of `try-release`, in mean generation times.
+MAX_BACKOFF_FACTOR: Final = 16
 
 
 class PairQuality(NamedTuple):

@@ -13,10 +13,9 @@ from qlease.devices.kernel.links import add_waiter, find_first_waiter
 from qlease.devices.kernel.random_numbers import draw_for_run
 from qlease.devices.kernel.routes import book_link, count_claimed_slots, fail_attempt, schedule_orders, serve_queue
 from qlease.devices.kernel.tables import CLAIM_STOP, NEVER_NS, WOUND_WAIT, Record, Tables
+from qlease.model.swapping import MAX_BACKOFF_FACTOR
 from qlease.protocol.reports import ATTEMPT_COUNT, Outcome
 
-# The longest backoff of `try-release`, in mean generation times.
-MAX_BACKOFF_FACTOR: Final = 16
 _NO_BLOCKER: Final = NEVER_NS
 _BOOKING_CONFLICT: Final = int(Outcome.BOOKING_CONFLICT)
 

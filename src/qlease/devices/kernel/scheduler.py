@@ -14,7 +14,7 @@ from qlease.devices.kernel.tables import NEVER_NS, Records
 from qlease.model.settings import Settings
 from qlease.model.steps import Steps, process_slices, run_steps
 from qlease.model.testbed import Testbed
-from qlease.protocol.reports import ATTEMPT_BITS, SPARE_KEY, Lease, RandomStreams
+from qlease.protocol.reports import Lease, RandomStreams
 
 # One event can send a bit to many operations. The output stops growing here, so sending it takes a few milliseconds.
 _MAX_GROWING_STEP_COUNT: Final = 4096
@@ -28,15 +28,6 @@ class Schedule(NamedTuple):
     locals: Records
     slots: Records
     periods: Records
-
-
-class OpenWait(NamedTuple):
-    """A remote operation that has waited for pairs between two processors since kernel time `start_ns`."""
-
-    number: int
-    first_end: int
-    last_end: int
-    start_ns: int
 
 
 class Scheduler:
@@ -195,18 +186,6 @@ class Scheduler:
         runs = self._memory.tables.runs
         numbers = runs["number"][runs["busy_until_ns"] + self.pause_ns > time_ns].tolist()
         return [number for number in numbers if number in self._indices]
-
-    def list_open_waits(self, number: int) -> list[OpenWait]:
-        tables, run = self._memory.tables, self._indices[number]
-        attempts = tables.attempts[(tables.attempts["run"] == run) & (tables.attempts["key"] != SPARE_KEY)]
-        processors = tables.rows["processor"][tables.runs["first_row"][run] :]
-        columns = (
-            attempts["key"] >> ATTEMPT_BITS,
-            processors[attempts["first_row"]],
-            processors[attempts["second_row"]],
-            np.maximum(attempts["first_ready_ns"], attempts["second_ready_ns"]),
-        )
-        return list(map(OpenWait, *(column.tolist() for column in columns)))
 
     def count_heralds(self) -> dict[int, int]:
         """Return the heralds of each link that has had any."""

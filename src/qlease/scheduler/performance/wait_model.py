@@ -14,6 +14,7 @@ from qlease.model.fidelity import compute_pair_fidelity
 from qlease.model.program import Demand
 from qlease.model.settings import Settings
 from qlease.model.slots import compute_booking_limit
+from qlease.model.swapping import MAX_BACKOFF_FACTOR
 from qlease.model.testbed import LinkSpec, ProgramNoise, QubitNoise, Testbed
 from qlease.model.time_units import SECOND
 from qlease.scheduler.performance.route_set import RouteSet
@@ -49,7 +50,7 @@ def estimate_shot_correlation(
         links = tuple(testbed.links[index] for profile in routes.profiles for index in profile.links)
     # Given an exponential wait, the errors have a Poisson distribution. If their mean is m, the squared maximal
     # correlation of the two is m / (1 + m), and independent waits together have the largest of their values.
-    error_count = idle_error_rate * _estimate_wait_dispersion_ns(links, routes)
+    error_count = idle_error_rate * _estimate_wait_dispersion_ns(links, routes, settings)
     storage_correlation = _estimate_storage_correlation(
         links, hop_count, routes.round_count, testbed, decay, settings.is_pooling
     )
@@ -84,7 +85,7 @@ def _compute_generation_variance(link: LinkSpec) -> float:
     return link.mean_generation_ns * max(link.mean_generation_ns - link.attempt_period_ns, 0)
 
 
-def _estimate_wait_dispersion_ns(links: Sequence[LinkSpec], routes: RouteSet) -> float:
+def _estimate_wait_dispersion_ns(links: Sequence[LinkSpec], routes: RouteSet, settings: Settings) -> float:
     """Return the variance of the wait for a route's pair over its mean, which a sum of such waits shares.
 
     The number of attempts is geometric, and each round of purification succeeds with a probability of at least 1/2.
@@ -93,6 +94,10 @@ def _estimate_wait_dispersion_ns(links: Sequence[LinkSpec], routes: RouteSet) ->
         item.pair_s * (1 - 1 / item.attempt_count / (2 if item.round_count else 1)) for item in routes.profiles
     )
     generation_ns = max(_compute_generation_variance(link) / link.mean_generation_ns for link in links)
+    if settings.policy == "reserve-ahead" and settings.claim_protocol == "try-release":
+        # Each retry backs off for longer than the one before.
+        count = min(max((item.attempt_count for item in routes.profiles), default=1), MAX_BACKOFF_FACTOR)
+        generation_ns += (count - 1) * count * max(link.mean_generation_ns for link in links)
     return generation_ns + SECOND * max(retries_s, default=0)
 
 
