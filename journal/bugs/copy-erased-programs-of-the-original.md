@@ -45,3 +45,17 @@ A log that lacks it has forked, and begins a new instance as a copy does. The nu
 **Open, and not fixable.** If the original has not run since the copy, the clone's disks and the store equal those of a restart, which must erase. The original then finds itself the copy.
 
 **Tests.** The three in `tests/archive/test_copies.py` with `exact_clone` or `reverted_machine` in their names; the one for a stopped original is an expected failure.
+
+## What a review of these fixes found
+
+An independent model showed four more losses on real processes. The first and the last were new with my changes.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A key is used again after a restore, its program is deleted, and a take-over erases the *original's* program of that key from an orphan | A tombstone matched by ID alone, the same wrong guess as for deletions | The lineage records each earlier instance's last shared submission, and a tombstone counts only up to it |
+| An exact clone erases after `archive set none` | Only the present store got heartbeats | Every store does. A former one has its own task, since it may be gone |
+| A deployment's drill under 0.7.0 gets a new disk and is upgraded, and that replica claims the original's bundles | Only a replica's own superblock showed the restore | A deployment's directory counts as existing only since its `location.json`, so every upgraded deployment has inherited the bundles of 0.7.0 |
+| A copy of a directory without an archived program claims the shard's name, and its deletions reach the original's restores | Only archived programs revealed a copy | Any stored program does. A copy without one shares none with its original |
+
+For the third, I rejected asking the peers for their marks: all of them may have been replaced, and a copied deployment has none. The cost is one `archive take-over` after a deployment's upgrade, before which deletions hold but erase no bundle of 0.7.0.
+The tests are the last three of `tests/archive/test_copies.py` and the last of `tests/cluster/test_location.py`.

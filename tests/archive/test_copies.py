@@ -500,3 +500,42 @@ def test_deletion_holds_for_a_program_that_the_restored_cluster_has_archived_its
     harness.take_over(cluster) if cause == "take-over" else harness.set_archive(cluster, url)
     cluster.simulator.run_for(3 * SECOND)
     assert harness.list_ids(cluster) == [kept.id]
+
+
+def test_take_over_leaves_the_orphaned_program_of_a_key_that_was_used_again_and_deleted(cluster):
+    archive_new_programs(cluster, ["researcher"])
+    backup = harness.back_up_shard(cluster)
+    (job,) = archive_new_programs(cluster, ["researcher"])
+    run_from_disks(cluster, backup, 0)
+    harness.set_archive(cluster, after_s=3600)
+    cluster.simulator.run_for(2 * SECOND)
+    call_shard(cluster, harness.build_creation(job), ProgramStatus)
+    call_shard(cluster, api.CancelProgram(job.id, None), ProgramStatus)
+    delete_program(cluster, job)
+    harness.take_over(cluster)
+    cluster.simulator.run_for(15 * SECOND)
+    assert is_in_store(cluster, job)
+
+
+def test_exact_clone_erases_nothing_in_a_former_store(cluster):
+    (job,) = archive_new_programs(cluster, ["researcher"])
+    harness.set_archive(cluster, None)
+    cluster.simulator.run_for(2 * SECOND)
+    clone = copy_disks(cluster)
+    cluster.simulator.run_for(round((archiver.HEARTBEAT_INTERVAL_S + 1) * SECOND))
+    run_from_disks(cluster, clone, 0)
+    delete_program(cluster, job)
+    cluster.simulator.run_for(10 * SECOND)
+    assert is_in_store(cluster, job)
+
+
+def test_deletion_in_a_copy_from_before_the_archive_does_not_reach_a_restore_of_the_original(cluster):
+    (job,) = close_programs(cluster, ["researcher"])
+    original = copy_disks(cluster)
+    run_from_disks(cluster, copy_disks(cluster), 0, "copy")
+    archive_programs(cluster)
+    delete_program(cluster, job)
+    harness.set_archive(cluster, after_s=3600)
+    run_from_disks(cluster, original, 3)
+    run_from_disks(cluster, harness.back_up_shard(cluster), 3)
+    assert harness.list_ids(cluster) == [job.id]

@@ -1,6 +1,8 @@
 """A data directory notices that it is a copy, or on a clone of its machine."""
 
+import os
 import shutil
+import time
 
 import pytest
 
@@ -54,3 +56,11 @@ def test_added_adapter_and_that_of_a_container_make_no_copy(directory):
     for address in ("02:00:00:00:00:03", "02:00:00:00:00:04"):
         set_adapter("eth0", address, has_device=False)
         assert record_location(directory) == 0
+
+
+def test_directory_of_release_0_7_is_known_to_be_here_only_since_its_upgrade(directory):
+    os.utime(directory.location_file, (1, 1))
+    assert (record_location(directory), location.read_location_time_us(directory)) == (0, 1_000_000)
+    directory.location_file.unlink()
+    record_location(directory)
+    assert location.read_location_time_us(directory) > (time.time() - 60) * 1e6

@@ -63,6 +63,14 @@ def record_location(directory: ClusterDirectory) -> int:
     return copied_us
 
 
+def read_location_time_us(directory: ClusterDirectory) -> int:
+    """Return a Unix time since which `directory` has been here. Release 0.7.0 recorded no location."""
+    try:
+        return directory.location_file.stat().st_mtime_ns // 1000
+    except OSError:
+        return time.time_ns() // 1000
+
+
 def _read_present_location(path: Path) -> _Location:
     """A container's adapters have no `device`, and get another address at each start."""
     adapters = (device.parent for device in NETWORK_DEVICE_DIRECTORY.glob("*/device"))

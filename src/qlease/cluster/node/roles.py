@@ -121,7 +121,7 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
         rebuild_state=partial(_rebuild_shard_state, layout, directory, runner.name) if is_ledger else None,
     )
     if is_ledger:
-        from qlease.cluster.location import record_location
+        from qlease.cluster.location import read_location_time_us, record_location
         from qlease.cluster.node.memory_limit import find_replica_memory_limit
         from qlease.ledger.archive.service import ArchiveDriver, build_thread_executor
         from qlease.ledger.memory import PROCESS_MEMORY
@@ -145,6 +145,9 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
         if config.is_local:
             directory_id = f"{directory.nodes.resolve()}:{directory.nodes.stat().st_ino}"
             driver = driver._replace(directory_id=directory_id, directory_time_us=directory.read_creation_time_us())
+        else:
+            # A replica that has joined a restored group under release 0.7.0 has no mark of that restore.
+            driver = driver._replace(directory_time_us=read_location_time_us(directory))
         router.node.archive.driver = driver
         router.node.set_coalescing = partial(_set_coalescing, runner)
         return router

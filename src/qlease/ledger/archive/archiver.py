@@ -85,6 +85,8 @@ class Archiver:
         reader.check_program = self.deletions.check_program
         self._scan: TombstoneScan | None = None
         self._moved_ns: int | None = None
+        # The stores that have a task for their heartbeats after a change of the URL.
+        self._watched_urls: set[str] = set()
         orphans = OrphanEraser(self._writer, state, reader, fetcher, deleter)
         steps = (
             self._store_heartbeat,
@@ -147,7 +149,23 @@ class Archiver:
                 job.error, job.failure_count = None, 0
         job.due_ns = self._runner.read_clock() + round(delay_s * SECOND)
 
+    async def _store_former_heartbeats(self, url: str) -> None:
+        """A former store may have been shut down, so its calls delay no job, and its errors are not reported."""
+        while True:
+            while url == self._state.record.archive_policy.url:
+                await self._runner.sleep(round(IDLE_S * SECOND))
+            try:
+                await self._ownership.store_heartbeat(url)
+            except CorruptionError:
+                raise
+            except QleaseError as error:
+                _logger.debug("the former archive has no new heartbeat: %s", error.message)
+            await self._runner.sleep(round(HEARTBEAT_INTERVAL_S * SECOND))
+
     async def _store_heartbeat(self) -> float:
+        for new_url in sorted(set(self._ownership.lineage.urls) - self._watched_urls):
+            self._watched_urls.add(new_url)
+            self._runner.start_task(self._store_former_heartbeats(new_url))
         if (url := self._state.record.archive_policy.url) is None:
             return IDLE_S
         await self._ownership.store_heartbeat(url)

@@ -99,8 +99,13 @@ class OrphanEraser:
             return
         entries = survey.manifest.programs
         records = await self._look_up_programs(list(entries))
+        # A tombstone has no time. That of a later program is from another use of its key in this log.
+        shared_us = self._ownership.lineage.get_last_shared_submission_us(get_creator(prefix))
         if known_ids := [
-            key for key, item in entries.items() if records[key] in (item.submitted_us, DELETED_TOMBSTONE)
+            key
+            for key, item in entries.items()
+            if records[key] == item.submitted_us
+            or (records[key] == DELETED_TOMBSTONE and item.submitted_us <= shared_us)
         ]:
             await self._writer.commit_writes([Orphan(url, prefix, known_ids).build_write()])
             self._pass_key = None

@@ -13,6 +13,7 @@ from qlease.ledger.archive.periods import Lineage, Origin, PeriodRows
 from qlease.ledger.archive.registry import Claim, Heartbeat, Instance, Registry, get_creator
 from qlease.ledger.archive.uploads import StoreAccess
 from qlease.ledger.state.commands import UpdateArchive, encode_command
+from qlease.ledger.state.machine import LedgerState
 from qlease.model.errors import ArchiveDamagedError, ConflictError, QleaseError
 from qlease.protocol.archive import TAKE_OVER_COMMAND
 from qlease.storage.object_store import ObjectStore
@@ -30,11 +31,17 @@ class Ownership:
     """
 
     def __init__(
-        self, access: StoreAccess, rows: PeriodRows, instance: Instance, begin_copy: Callable[[], Instance]
+        self,
+        access: StoreAccess,
+        state: LedgerState,
+        rows: PeriodRows,
+        instance: Instance,
+        begin_copy: Callable[[], Instance],
     ) -> None:
         self.instance = instance
         self.take_over_count = 0
         self._access = access
+        self._state = state
         self._rows = rows
         self._begin_copy = begin_copy
         self._lineage: Lineage | None = None
@@ -42,9 +49,10 @@ class Ownership:
     @property
     def lineage(self) -> Lineage:
         if self._lineage is None:
-            # Release 0.7.0 recorded no directory. One that is newer than any archived program is a copy.
-            oldest_us = self._rows.find_oldest_submission_us()
-            is_copy = oldest_us is not None and oldest_us < self.instance.directory_time_us
+            # Release 0.7.0 recorded no directory. One that is newer than any program may be a copy.
+            times_us = [program.record.submitted_us for program in self._state.programs.values()]
+            times_us += filter(None, [self._rows.find_oldest_submission_us()])
+            is_copy = any(time_us < self.instance.directory_time_us for time_us in times_us)
             founder_id = None if self.instance.is_restored or is_copy else self.instance.id
             self._lineage = self._rows.find_lineage() or Lineage(self.instance.cluster_id, founder_id)
         return self._lineage
@@ -63,8 +71,11 @@ class Ownership:
         """A new instance recounts every period, because another one may have deleted programs since the copy."""
         if self.lineage.instance_ids[-1:] != [self.instance.id]:
             earlier_ids = [item for item in self.lineage.instance_ids if item != self.instance.id]
+            previous_id = earlier_ids[-1] if earlier_ids else self.instance.group
+            last_submission = {} if self.is_founder else {previous_id: self._state.record.last_submitted_us}
             await self._commit_lineage(
                 instance_ids=[*earlier_ids, self.instance.id],
+                last_submissions_us=last_submission | self.lineage.last_submissions_us,
                 recount_groups=self._list_groups(),
                 copy_time_us=self.instance.copy_time_us,
                 inherited_before_us=self._access.runner.replica.read_log_time() // 1000,
@@ -78,10 +89,10 @@ class Ownership:
             # A backup from before the archive names no instance, and finds the founder's deletions by this claim.
             claim_bundles = partial(self._claim_bundles, Origin(url, instance.group), is_forced=False)
             await self._access.call_store(url, claim_bundles)
-        stored, last = found.heartbeats.get(instance.id, []), self.lineage.heartbeat
+        stored, last = found.heartbeats.get(instance.id, []), self.lineage.get_heartbeat(url)
         if last in stored or not last.number:
             last = Heartbeat(last.number + 1, self._access.runner.replica.environment.random.randbytes(8).hex())
-        await self._commit_lineage(heartbeat=last)
+        await self._commit_lineage(heartbeats=self.lineage.heartbeats | {url: last})
         await self._access.call_store(url, lambda store: registry.replace_heartbeats(store, instance, stored, last))
 
     async def record_checked_url(self, url: str) -> None:
@@ -108,7 +119,7 @@ class Ownership:
             if not await self._access.call_store(url, identify):
                 raise registry.build_identity_error(url, cluster_id)
         await self._add_url(url)
-        if found.has_unknown_heartbeat(self.instance.id, self.lineage.heartbeat):
+        if found.has_unknown_heartbeat(self.instance.id, self.lineage.get_heartbeat(url)):
             self.instance = self._begin_copy()
             await self.register_instance()
             # The caller may have decided as the earlier instance.
@@ -134,7 +145,7 @@ class Ownership:
 
         def check_and_run(store: ObjectStore) -> T:
             found = registry.read_identified_registry(store, url, self.instance.cluster_id)
-            is_clone = found.has_unknown_heartbeat(self.instance.id, self.lineage.heartbeat)
+            is_clone = found.has_unknown_heartbeat(self.instance.id, self.lineage.get_heartbeat(url))
             if is_clone or found.get_owner(get_creator(prefix)) != self.instance.id:
                 raise build_fenced_error(url)
             return job(store)

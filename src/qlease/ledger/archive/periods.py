@@ -64,7 +64,8 @@ class Lineage(msgspec.Struct, frozen=True):
     `foreign_origins` had another owner at their last check. The user rows of `recount_groups` may count too much.
     `copy_time_us` is the Unix time at which a leader in a copied directory last began an instance, or 0.
     Earlier instances may have deleted programs from before the log time `inherited_before_us`, in `unchecked_urls`.
-    The stores at `unsearched_urls` may have orphans without a row.
+    The stores at `unsearched_urls` may have orphans without a row. `last_submissions_us` has, by earlier instance, the
+    last submission when the next one began; the shard's name stands for those from before the first row.
     """
 
     cluster_id: str
@@ -74,10 +75,18 @@ class Lineage(msgspec.Struct, frozen=True):
     foreign_origins: list[Origin] = []
     recount_groups: list[int] = []
     copy_time_us: int = 0
-    heartbeat: Heartbeat = Heartbeat()
+    heartbeats: dict[str, Heartbeat] = {}
     inherited_before_us: int = 0
     unchecked_urls: list[str] = []
     unsearched_urls: list[str] = []
+    last_submissions_us: dict[str, int] = {}
+
+    def get_heartbeat(self, url: str) -> Heartbeat:
+        return self.heartbeats.get(url, Heartbeat())
+
+    def get_last_shared_submission_us(self, instance_id: str) -> int:
+        """Return the time up to which this log has the submissions of the earlier instance `instance_id`."""
+        return self.last_submissions_us.get(instance_id, min(self.last_submissions_us.values(), default=0))
 
     def list_deleters(self, registry: Registry, creator: str, instance_id: str) -> set[str]:
         """Return the instances whose deletion markers apply to `instance_id`, whose own deletions are in its rows."""
@@ -184,10 +193,11 @@ class PeriodRows:
         return msgspec.msgpack.decode(rows[0][2], type=Period) if rows else None
 
     def find_oldest_submission_us(self) -> int | None:
-        """Return the earliest submission time among the archived programs."""
+        """Return the earliest submission time among the closed programs, whether or not they are archived."""
         rows = self._records.scan(PERIOD_PREFIX, _OCCUPIED, None, 1, oldest_first=True)
         bundles = msgspec.msgpack.decode(rows[0][2], type=Period).bundles if rows else []
-        return min((bundle.oldest_us for bundle in bundles if bundle.program_count), default=None)
+        local_times_us = [order for _, order, _ in self._records.scan("program/", None, None, 1, oldest_first=True)]
+        return min([*local_times_us, *(bundle.oldest_us for bundle in bundles if bundle.program_count)], default=None)
 
     def iterate_periods(self, user: str | None, before_us: int | None) -> Iterator[Period]:
         """Yield the periods that start before `before_us` and have a program of `user`, newest first."""

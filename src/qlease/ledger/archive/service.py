@@ -104,7 +104,7 @@ class ArchiveService:
             # The other replicas of a copy have started by now, so none of them begins yet another instance.
             self._copy_time_us = max(self.driver.copied_us, self._replica.environment.read_wall_clock() // 1000)
         access = StoreAccess(TaskRunner(self._replica), self._open_store, self._submit_job, self.verifier)
-        ownership = Ownership(access, self.reader.rows, self._build_instance(), self._begin_copy)
+        ownership = Ownership(access, self._state, self.reader.rows, self._build_instance(), self._begin_copy)
         return ArchiveLeader(access, self._state, self.reader, self._fetcher, ownership)
 
     def _begin_copy(self) -> Instance:
