@@ -9,6 +9,8 @@ On real processes at 2% it moved after 23 s, and the program regained its speed.
 
 **Cost.** A worker keeps pinging all relays ten times a second for 20 s after a loss. A program within one worker is not slowed by 2%, and now has the move's rollback.
 
-**Open.** Shorter programs end before the move. At 1% the worker stays, and the simulated program takes twice as long.
+The best path has few losses by chance, so one seed took over 25 s at 2%. The count is now that of the median path, up to twice the best one's. Twelve runs at 2% then took 9 to 20 s.
+
+**Open.** Shorter programs end before the move. At 1%, before that change, four of six runs moved within a minute.
 
 **Test.** `test_worker_that_keeps_losing_few_messages_moves`, beside the expected failure in `tests/cluster/test_disconnected_worker.py`.

@@ -110,6 +110,19 @@ def test_slow_spare_resumes_many_programs_within_one_and_a_half_seconds():
     assert all(programs[key].record.progress.committed_count > count for key, count in counts.items())
 
 
+@pytest.mark.parametrize("delay_ms", range(760, 921, 40))
+def test_run_on_a_new_controller_is_not_revoked_for_the_silence_of_executors_without_leases(monkeypatch, delay_ms):
+    use_longest_report_interval(monkeypatch)
+    cluster, _, job = start_program(gate_count=900)
+    cluster.crash_node("worker-0")
+    cluster.simulator.run_for((700 + delay_ms) * MILLISECOND)
+    cluster.start_node("worker-0")
+    assert cluster.simulator.wait_until(lambda: cluster.simulator.get_node("worker-0")._host.runs, SECOND, MILLISECOND)
+    runs = list(cluster.simulator.get_node("worker-0")._host.runs)
+    assert has_progress(cluster, job, SECOND)
+    assert list(cluster.simulator.get_node("worker-0")._host.runs) == runs
+
+
 @pytest.mark.parametrize("worker", ["worker-0", "worker-1"])
 def test_worker_that_is_paused_for_half_a_second_stays(worker):
     cluster, _, _ = start_program(spare_count=1, gate_count=900)

@@ -117,9 +117,10 @@ class RelayQueue:
         """Return the function to call when the heralds of this turn are stored or cancelled."""
         sent_ns, earlier_busy_ns, earlier_delay_ns = self._clock.real_ns, self.busy_ns, self._delay_ns
 
-        def finish_measurement(_: bool) -> None:
+        def finish_measurement(is_stored: bool) -> None:
             latency_ns = self._clock.real_ns - sent_ns
-            self._min_latency.add_sample(latency_ns, self._clock.real_ns)
+            if is_stored:
+                self._min_latency.add_sample(latency_ns, self._clock.real_ns)
             self._delay_ns = max(latency_ns - self._min_latency.round_trip_ns - (self.busy_ns - earlier_busy_ns), 0)
             self.queue_ns = min(self._delay_ns, earlier_delay_ns)
 

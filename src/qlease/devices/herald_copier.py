@@ -85,11 +85,12 @@ class HeraldCopier:
         """Send the heralds of the present turn, whose reports the sessions hold back meanwhile.
 
         The timeout counts from the turn's `start_ns`, which precedes every birth even if the turn has stalled.
+        A longer lead extends it to the first birth.
         """
         self._sequence, self._incarnation = self._sequence + 1, copies[0].incarnation
         last_birth_ns = 1000 * max(copy.last_birth_us for copy in copies)
         self._batches.append(batch := _Batch(self._sequence, self._timeline.now_ns, last_birth_ns, copies))
-        batch.deadline_ns = start_ns + self._timeout_ns
+        batch.deadline_ns = max(start_ns + self._timeout_ns, 1000 * min(copy.first_birth_us for copy in copies))
         self._send_batch(batch)
 
     def call_when_stored(self, continuation: Continuation) -> None:
@@ -109,8 +110,13 @@ class HeraldCopier:
                 probe.resend_ns = 0
 
     def estimate_storage_ns(self, relay_round_trip_ns: int) -> int:
-        """Return the time until a majority has stored a batch. Before the first one, the probes measure the disks."""
-        return self.latency.round_trip_ns or max(relay_round_trip_ns, self._probe_ns)
+        """Return the time until a majority has stored a batch. Before the first one, the probes measure the disks.
+
+        A batch can wait for a whole earlier write.
+        """
+        write_ns = self._min_latency.round_trip_ns - relay_round_trip_ns
+        usual_ns = self.latency.round_trip_ns or max(relay_round_trip_ns, self._probe_ns)
+        return max(usual_ns, relay_round_trip_ns + 2 * write_ns)
 
     def record_listed_count(self, shard: int, count: int) -> None:
         """Take `Grant.listed_herald_count`."""
@@ -138,7 +144,9 @@ class HeraldCopier:
 
         A limit that followed the median round trip would grow with the queue that further turns cause.
         """
-        limit_ns = 2 * (self._min_latency.round_trip_ns or self._probe_ns) + _RECEIPT_MARGIN_NS - duration_ns
+        wait_ns = 2 * (self._min_latency.round_trip_ns or self._probe_ns) + _RECEIPT_MARGIN_NS
+        # If no lead covers two writes, one batch is sent at a time.
+        limit_ns = wait_ns - duration_ns if wait_ns < self._host.pacing.max_lead_ns else -1
         return bool(self._batches) and self._timeline.now_ns - self._batches[0].computed_ns > limit_ns
 
     def run_timers(self) -> None:
@@ -148,7 +156,8 @@ class HeraldCopier:
             self._send_probe()
         self._repeat_until_ns = {shard: end_ns for shard, end_ns in self._repeat_until_ns.items() if end_ns > now_ns}
         self._changed_shards.update(self._repeat_until_ns)
-        if self._repeat_until_ns or (self._changed_shards and now_ns - self._sent_ns >= _SETTLEMENT_DELAY_NS):
+        is_idle = not self._batches and now_ns - self._sent_ns >= _SETTLEMENT_DELAY_NS
+        if self._repeat_until_ns or (self._changed_shards and is_idle):
             self._send_to_relays(HeraldBatch(self._incarnation, self._take_settled_numbers()), self._relays)
 
     @property
@@ -166,11 +175,13 @@ class HeraldCopier:
 
     def _send_batch(self, batch: _Batch) -> None:
         now_ns, deadline_ns = self._timeline.now_ns, batch.deadline_ns
-        usual_ns = self.latency.round_trip_ns or self._probe_ns
+        usual_ns, is_repeat = self.latency.round_trip_ns or self._probe_ns, batch.resend_ns > 0
         delay_ns = max(2 * usual_ns + self._host.pacing.tick_ns + _RECEIPT_MARGIN_NS, now_ns - batch.computed_ns)
         batch.resend_ns = min(now_ns + delay_ns, deadline_ns + 1)
         times_ns = deadline_ns + self._host.events.offset_ns, batch.last_birth_ns + self._timeout_ns - now_ns
-        message = HeraldBatch(self._incarnation, self._take_settled_numbers(), batch.sequence, *times_ns, batch.copies)
+        # A relay does not write a repeat again.
+        settled_numbers = {} if is_repeat else self._take_settled_numbers()
+        message = HeraldBatch(self._incarnation, settled_numbers, batch.sequence, *times_ns, batch.copies)
         self._send_to_relays(message, [relay for relay in self._relays if relay not in batch.holders])
 
     def _release_batch(self, batch: _Batch) -> None:

@@ -73,9 +73,10 @@ class Pacing:
         self.record_stall(duration_ns - self.poll_interval_ns)
 
     def record_turn(self, duration_ns: int, is_child: bool = False) -> None:
-        """No pause makes up for a child's long turns, so those may lengthen the lookahead beyond `max_wait_ns`."""
-        self.backlog_ns = max(self.backlog_ns, BACKLOG_TURN_COUNT * duration_ns)
-        self._child_backlog_ns = max(self._child_backlog_ns, BACKLOG_TURN_COUNT * duration_ns * is_child)
+        """No pause makes up for long turns of a child or a relay, so their lookahead may exceed `max_wait_ns`."""
+        self.backlog_ns = max(self.backlog_ns, backlog_ns := BACKLOG_TURN_COUNT * duration_ns)
+        if is_child:
+            self._child_backlog_ns = min(max(self._child_backlog_ns, backlog_ns), self.max_lead_ns)
         self.lookahead_ns = max(self.lookahead_ns, min(self.backlog_ns + self.stall_ns, self._compute_limit_ns()))
 
     def allow_lead(self, lead_ns: int) -> int:
@@ -125,5 +126,4 @@ class Pacing:
 
     def _compute_limit_ns(self) -> int:
         """Return the longest lookahead."""
-        lead_ns = min(max(self.lead_ns, self._child_backlog_ns), self.max_lead_ns)
-        return max(self.max_wait_ns, lead_ns + MIN_BUFFER_NS)
+        return max(self.max_wait_ns, max(self.lead_ns, self._child_backlog_ns) + MIN_BUFFER_NS)

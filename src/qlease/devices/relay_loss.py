@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Sequence, Set
+from statistics import median_low
 from typing import Final
 
 from qlease.model.time_units import SECOND
@@ -40,9 +41,12 @@ class LossMonitor:
                 times_ns.popleft()
 
     def count_losses(self) -> int:
-        """Return the recent losses on the best path. A relay that is down is no path."""
-        items = self._loss_times_ns.items()
-        return min((len(times) for relay, times in items if not self._is_down(relay)), default=0)
+        """Return the recent losses on the median path, up to twice those on the best. A relay that is down is no path.
+
+        The best path alone has few losses by chance, and the median alone could be a fault of two relays.
+        """
+        counts = [len(times) for relay, times in self._loss_times_ns.items() if not self._is_down(relay)] or [0]
+        return min(median_low(counts), 2 * min(counts))
 
     def _is_down(self, relay: str) -> bool:
         times_ns = self._loss_times_ns[relay]

@@ -51,6 +51,7 @@ class DurableHeraldStore(HeraldStore):
         self._segment: _Segment | None = None
         self._use_count = self._pending_bytes = 0
         self._pending: list[tuple[str, HeraldBatch, bytes]] = []
+        self._writing: list[tuple[str, HeraldBatch, bytes]] = []
 
     def open_log(self, files: FileSystem, executor: Executor) -> None:
         """Read the copies of earlier processes, which are overdue. A damaged segment is read up to the damage."""
@@ -87,6 +88,9 @@ class DurableHeraldStore(HeraldStore):
         if self._log is None:
             super().store_batch(sender, batch, payload)
             return
+        # A repeat would make the next batch wait for another write.
+        if any(name == sender and _is_repeat(batch, item) for name, item, _ in self._writing):
+            return
         if self._pending_bytes > MAX_PENDING_BYTES:
             self._pending, self._pending_bytes = [], 0
         self._pending.append((sender, batch, payload))
@@ -106,6 +110,7 @@ class DurableHeraldStore(HeraldStore):
 
     def _write_pending_batches(self, files: FileSystem, jobs: JobQueue) -> None:
         pending, self._pending, self._pending_bytes = self._pending, [], 0
+        self._writing = pending
         if (segment := self._segment) is None or segment.offset >= SEGMENT_BYTES:
             segment = self._segment = self._take_free_segment()
         content = encode_frame((self._use_count, [payload for _, _, payload in pending]))
@@ -115,6 +120,7 @@ class DurableHeraldStore(HeraldStore):
             segment.copy_keys += _list_copy_keys(batch)
 
         def send_receipts(_: None) -> None:
+            self._writing = []
             for sender, batch, payload in pending:
                 HeraldStore.store_batch(self, sender, batch, payload)
 
@@ -133,6 +139,11 @@ class DurableHeraldStore(HeraldStore):
 
 def _get_segment_name(index: int) -> str:
     return f"copies-{index}"
+
+
+def _is_repeat(batch: HeraldBatch, earlier: HeraldBatch) -> bool:
+    is_same = (batch.incarnation, batch.sequence) == (earlier.incarnation, earlier.sequence)
+    return is_same and batch.settled_numbers in ({}, earlier.settled_numbers)
 
 
 def _list_copy_keys(batch: HeraldBatch) -> list[tuple[int, int, int]]:

@@ -210,7 +210,8 @@ class Controller(Generic[SchedulerT]):
         A child that is behind cannot take the further rows of a longer lookahead, so it gets its lead from a pause.
         """
         pacing, credit = self._pacing, self._credits.compute_credit(self._pacing.tick_ns)
-        pacing.record_turn(max(self._turn_limit.turn_ns, self._relay_queue.queue_ns))
+        pacing.record_turn(self._turn_limit.turn_ns)
+        pacing.record_turn(self._relay_queue.queue_ns, is_child=True)
         self._is_child_behind |= max(self._turn_limit.turn_ns, self._relay_queue.queue_ns) > pacing.tick_ns
         # The steps leave after this turn, and their heralds' receipts can wait for the next.
         turn_ns = max(self._turn_limit.turn_ns, min(self._turn_limit.last_turn_ns, MAX_LEAD_STALL_NS))
