@@ -39,7 +39,7 @@ The table has the difference from the same seed without the fault, first for an 
 | Four gates | 800 | -11 +- 15; -142 +- 23 | -154 +- 31; -127 +- 29 | 0; 0 |
 | Two gates, while another program saturates the link | 800 | -30 +- 13; -266 +- 27 | -157 +- 28; -126 +- 29 | -80 +- 21; -57 +- 20 |
 
-On an idle testbed every seed had the same times to the nanosecond, also on four crossing routes.
+On an idle testbed every seed had the same times to the nanosecond, and so had four crossing routes. With three overlapping executions on those, 7 of 264 operations differed by up to 1.1 ms. They do so too between runs without a fault that start at other times, probably because ties follow the buckets of the event wheel.
 The last row is worse than before for an executor. The other program's pairs are drawn anew, so a selection remains on that part of the wait. With n executions, one fault has an nth of that effect.
 Drawing those pairs from the waiting run's stream would help only while the competitors have none of their own, so I did not build it.
 
@@ -55,6 +55,6 @@ On real processes (3 coordinators, 1 shard, 2 workers on 2 cores, fsync on, `tim
 ## Cost
 
 A rollback costs a program with T1 or T2 one more execution, which doubles one that has a single or explicit `executions`. Under endless faults it takes at most nine times as long, and ends with the note that its counts are approximate.
-Admission does not foresee the repeats, and the storage quota does not reserve their rows. The controller no longer records every step of such programs, and `interrupted_waits.py` (230 lines) is gone.
+[Suspensions](bugs/repeats-after-suspensions.md) need two more rules. Admission does not foresee the repeats, and the storage quota does not reserve their rows. The controller no longer records every step of such programs, and `interrupted_waits.py` (230 lines) is gone.
 
 The same growth serves [programs that get worse routes than expected](bugs/executions-missed-late-detours.md).

@@ -69,8 +69,13 @@ def test_fault_changes_no_random_wait_of_crossing_routes(sampling_jobs, fault, e
     assert actual.repeated_executions == (ExecutionRepeat(0, execution_count, execution_count),)
     assert (actual.executions, actual.point_executions) == (2 * execution_count, execution_count)
     assert actual.acknowledged_operation_count == actual.operation_count == 2 * expected.operation_count
-    assert sampling_jobs[1].executed_times_ns == sampling_jobs[0].executed_times_ns
-    assert (actual.counts, actual.estimated_fidelity) == (expected.counts, expected.estimated_fidelity)
+    # The order of simultaneous events follows a run's start time, also without a fault, and may exchange two pairs.
+    differences_ns = np.subtract(*map(get_times_ns, sampling_jobs))
+    assert np.abs(differences_ns).max() < 2 * MILLISECOND and np.mean(differences_ns == 0) > 0.95
+    products = np.ones(actual.executions)
+    for result in cluster.read_results(cluster.jobs[0]):
+        products[result.execution] *= result.fidelity or 1
+    assert actual.estimated_fidelity == pytest.approx(products[execution_count:].mean(), rel=1e-6)
     assert_no_violation(auditor.audit_after_recovery())
 
 
@@ -174,3 +179,51 @@ def test_streams_are_uniform_and_differ_by_execution_and_program():
     assert len(np.unique(rows)) == 5000
     assert stats.kstest(np.ravel(rows), "uniform").pvalue > 0.01
     assert np.abs(np.corrcoef(np.transpose(rows)) - np.eye(5)).max() < 0.12
+
+
+def start_small_cluster(period_ms):
+    links = CERTAIN_LINKS | {"attempt_period_us": 1000 * period_ms}
+    cluster = SimulatedCluster(
+        build_layout(build_line_testbed(2, data_qubits=4, t1_ms=1e6, **links), coordinator_count=1)
+    )
+    assert cluster.wait_until_ready()
+    return cluster
+
+
+def submit_short_program(cluster, delay_s):
+    """It needs the data qubits that a program from `build_chains` holds."""
+    short = Submission('OPENQASM 3; include "stdgates.inc"; qubit q; x q;', (0,), pinned=True, shots=0)
+    return cluster.submit(short, "other", at_ns=cluster.time_ns + delay_s * SECOND)
+
+
+def test_deadline_is_not_suspended_if_that_would_repeat_its_execution():
+    cluster = start_small_cluster(50)
+    job = cluster.submit(build_chains(20, (0, 1) * 4, deadline_s=15))
+    short_job = submit_short_program(cluster, 1)
+    assert cluster.run_until_done()
+    assert (job.status.rollback_count, job.status.executions, short_job.status.state) == (0, 1, "completed")
+
+
+def test_admission_counts_the_repeat_that_a_deadline_still_needs():
+    """Both programs need 8 s of the link, and the first has 2 s and its repeat left."""
+    cluster = start_small_cluster(100)
+    source = f'OPENQASM 3; include "stdgates.inc"; qubit[2] q; bit[2] c; {"cx q[0], q[1];" * 80} c = measure q;'
+    submission = Submission(source, (0, 1), pinned=True, executions=1, shots=8, deadline_s=24)
+    first = cluster.submit(submission)
+    second = cluster.submit(replace(submission, deadline_s=19, ideal=True), "other", at_ns=cluster.time_ns + 7 * SECOND)
+    cluster.simulator.run_for(SECOND)
+    restart_worker(cluster, "worker-0")
+    assert cluster.run_until_done()
+    assert first.status.executions == 2
+    for job in (first, second):
+        assert job.refusal or job.status.finished_at - job.status.submitted_at < job.status.deadline_s
+
+
+@pytest.mark.parametrize(("gate_count", "execution_count"), [(5, 2), (40, 1)], ids=["10 s", "80 s"])
+def test_suspended_execution_is_repeated_unless_it_would_be_suspended_again(gate_count, execution_count):
+    cluster = start_small_cluster(500)
+    job = cluster.submit(build_chains(gate_count, (0, 1) * 4))
+    submit_short_program(cluster, 3)
+    assert cluster.run_until_done()
+    assert (job.status.rollback_count, job.status.executions) == (1, execution_count)
+    assert (job.status.sampling_note is None) == (execution_count > 1)

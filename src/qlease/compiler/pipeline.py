@@ -157,6 +157,8 @@ def _compile_circuit(circuit: Circuit, submission: Submission, target: _Target) 
         fields["pair_noise"] = extract_pair_noise(target.testbed, context.numbered_links)
     if context.protocol_version >= RELEASE_0_8_VERSION:
         fields["pair_lifetime_ms"] = float(target.testbed.spec.pair_lifetime_ms)
+        if program.demand.deadline_s is not None and program.has_relaxing_waits:
+            fields["has_relaxing_waits"] = True
         program = replace(program, changed_settings=context.list_changed_settings())
     source_demand = program.source_demand and replace(program.source_demand, **fields)
     return replace(program, demand=replace(program.demand, **fields), source_demand=source_demand)

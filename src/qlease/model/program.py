@@ -142,7 +142,8 @@ class Demand(msgspec.Struct, frozen=True):
     `total_local_ns` sums the durations of all local operations. `max_remote_depth` and `max_correction_depth` are those
     of the chain that is longest without its local operations.
     A program with remote operations and omitted `executions` has `default_executions`.
-    These eight fields need `RELEASE_0_8_VERSION`.
+    `has_relaxing_waits` is set only with a deadline, if the `CompiledProgram` has them.
+    These nine fields need `RELEASE_0_8_VERSION`.
     """
 
     qubit_counts: tuple[int, ...]
@@ -176,6 +177,7 @@ class Demand(msgspec.Struct, frozen=True):
     max_remote_depth: int | UnsetType = UNSET
     max_correction_depth: float | UnsetType = UNSET
     default_executions: DefaultExecutions | UnsetType = UNSET
+    has_relaxing_waits: bool | UnsetType = UNSET
 
     @property
     def correction_wait_count(self) -> float:
@@ -228,6 +230,11 @@ class CompiledProgram(msgspec.Struct, frozen=True):
     def has_relaxation(self) -> bool:
         """Whether sampling needs the declared times of the operations, because data qubits decay while they wait."""
         return any(spec.noise.decoherence_rate for spec in self.processor_specs)
+
+    @property
+    def has_relaxing_waits(self) -> bool:
+        """Whether its waits for pairs add noise to its data qubits, so that a rollback repeats executions."""
+        return bool(self.demand.edges and self.shots) and self.has_relaxation
 
 
 class Placement(msgspec.Struct, frozen=True, omit_defaults=True):

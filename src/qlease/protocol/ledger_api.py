@@ -402,7 +402,7 @@ class ProgramProgress(msgspec.Struct, frozen=True, array_like=True):
     `deferred_ns` is for how long its shard has deferred its run. `remaining_path_fraction` is the share of its
     critical path that is not committed, and `path_ns` that path's nominal duration. Both are 0 without a deadline.
     `is_busy` is set while its run is among a worker's `WorkerStatus.busy_runs`. `added_operation_count` has the
-    operations that the shard has added to those of the program's `Demand`.
+    operations that the shard adds to those of the program's `Demand`.
     """
 
     program_id: str

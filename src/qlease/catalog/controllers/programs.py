@@ -263,7 +263,7 @@ class ProgramReconciler(abc.ABC):
     def _update_progress(self, program: ScheduledProgram, progress: ProgramProgress, step: float) -> None:
         demand = program.demand
         program.acknowledged_count = progress.acknowledged_operation_count
-        # The share of the admitted work that remains. Executions that the shard has added count up to all of it.
+        # The share of the admitted work that remains. With the executions that the shard adds, it can exceed 1.
         added_fraction = progress.added_operation_count / max(demand.operation_count, 1)
         fraction = 1 - progress.acknowledged_operation_count / max(demand.operation_count, 1) + added_fraction
         if demand.deadline_s is not None:
@@ -275,7 +275,7 @@ class ProgramReconciler(abc.ABC):
             local_fraction = min(local_s / self.table.estimate_duration_s(program), 1.0)
             fraction = max(fraction, remote_fraction, progress.remaining_path_fraction, local_fraction)
             step = _DEADLINE_PROGRESS_STEP
-        if abs((fraction := min(fraction, 1.0)) - program.remaining_fraction) >= step:
+        if abs(fraction - program.remaining_fraction) >= step:
             self.table.set_remaining_fraction(program, max(fraction, 0.0))
         if progress.placement_version > self._versions[program.id] and not program.is_foreign:
             self._commit_program(program, self._choose_version(progress.placement_version))

@@ -138,7 +138,7 @@ class LedgerQueries:
                 program.progress.compute_remaining_path_fraction() if program.compiled.demand.deadline_s else 0.0,
                 program.executions.count * program.progress.get_path_ns(0) if program.compiled.demand.deadline_s else 0,
                 record.run in busy_runs,
-                program.executions.added_count * program.progress.operation_count,
+                program.executions.unadmitted_count * program.progress.operation_count,
             )
             for program in state.programs.values()
             if (record := program.record).finished_us is None

@@ -133,7 +133,7 @@ class PlanBuilder:
             blob.digest,
             {section: blob.section_sizes[section] for section in sections},
             first_execution=start.first_execution,
-            committed=bytes(start.committed) if is_tracker or (is_controller and compiled.has_relaxation) else b"",
+            committed=bytes(start.committed) if is_tracker else b"",
             has_frame=has_frame(blob),
             is_urgent=compiled.graph.is_urgent,
             has_relaxation=compiled.has_relaxation,

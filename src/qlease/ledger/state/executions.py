@@ -18,21 +18,26 @@ from qlease.ledger.state.records import ExecutionRecord, LiveProgramRecord
 from qlease.model.default_executions import compute_max_shots, count_executions
 from qlease.model.execution_repeats import ExecutionRepeat
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram
+from qlease.model.testbed import Testbed
+from qlease.model.time_units import SECOND
 from qlease.protocol.ledger_api import ExecutionChanges
 from qlease.protocol.pacing import DEADLINE_SAFETY_FACTOR
 from qlease.protocol.reports import RandomStreams
 
 # A program stops repeating once its repeats have had more interruptions than this plus its number of groups.
 EXTRA_INTERRUPTION_COUNT: Final = 7
+# Long programs that share data qubits take turns of about this length, so a longer repeat would be suspended again.
+MAX_SUSPENDED_GROUP_NS: Final = 60 * SECOND
 
 
 class Executions:
     """A view of `record.executions`."""
 
-    def __init__(self, record: LiveProgramRecord, program: CompiledProgram) -> None:
+    def __init__(self, record: LiveProgramRecord, program: CompiledProgram, testbed: Testbed) -> None:
         self._record = record
+        self._max_suspended_us = testbed.scale_host_duration(MAX_SUSPENDED_GROUP_NS) // 1000
         self._program = program
-        self._has_relaxing_waits = bool(program.demand.edges and program.shots) and program.has_relaxation
+        self._has_relaxing_waits = program.has_relaxing_waits
 
     @property
     def added_count(self) -> int:
@@ -41,6 +46,12 @@ class Executions:
     @property
     def count(self) -> int:
         return self._program.executions + self.added_count
+
+    @property
+    def unadmitted_count(self) -> int:
+        """The added executions and, with a deadline, the pending repeats. Later deadlines must allow for both."""
+        state, has_deadline = self._record.executions, self._program.demand.deadline_s is not None
+        return self.added_count + (len(state.interrupted) * self._group_size if state and has_deadline else 0)
 
     @property
     def repeats(self) -> tuple[ExecutionRepeat, ...]:
@@ -107,6 +118,10 @@ class Executions:
         if (is_new or has_results) and any(repeat.replacement == first for repeat in reversed(state.repeats)):
             state.interruption_count += 1
 
+    def record_suspension(self) -> None:
+        if self._record.run is not None and (state := self._record.executions):
+            state.was_suspended = True
+
     def add_executions(self, now_us: int) -> bool:
         """Call this once every operation has committed and the run has ended. Return whether more must run.
 
@@ -141,6 +156,8 @@ class Executions:
         max_interruption_count = self._count_sampled_executions(state) // size + EXTRA_INTERRUPTION_COUNT
         if state.interruption_count > max_interruption_count:
             max_count, limit = 0, f"the limit of {max_interruption_count:,} rollbacks"
+        elif state.was_suspended and self._measure_busy_us() * size > self._max_suspended_us * self.count:
+            max_count, limit = 0, f"the limit of {self._max_suspended_us / 1e6:g} s for a suspended program"
         for first in state.interrupted[: max_count // size]:
             state.repeats.append(ExecutionRepeat(first, self.count, size))
             state.added_count += size
@@ -188,6 +205,10 @@ class Executions:
         execution = self._record.progress.committed_count // self._program.circuit.operation_count
         return execution - execution % self._group_size
 
+    def _measure_busy_us(self) -> int:
+        """Return the duration of all ended runs."""
+        return sum(run.revoked_us - run.started_us for run in self._record.runs.values() if run.revoked_us)
+
     def _find_limit(self, now_us: int, pending_count: int = 0) -> tuple[int, str]:
         """Return how many more executions may follow the `pending_count` that have not run, and what limits them."""
         record, program, count = self._record, self._program, self.count - pending_count
@@ -195,9 +216,8 @@ class Executions:
         limits = [(max_count, f"the limit of {MAX_TOTAL_OPERATIONS:,} operations")]
         if (deadline_s := program.demand.deadline_s) is not None:
             remaining_s = (deadline_s - (now_us - record.submitted_us) / 1e6) / DEADLINE_SAFETY_FACTOR
-            busy_us = sum((run.revoked_us or now_us) - run.started_us for run in record.runs.values())
             barrier_ns = defaults.barrier_ns if (defaults := program.demand.default_executions) else 0
-            execution_s = max(busy_us / count / 1e6, barrier_ns / 1e9, 1e-6)
+            execution_s = max(self._measure_busy_us() / count / 1e6, barrier_ns / 1e9, 1e-6)
             # The time of a few executions predicts little, so each run at most doubles their number.
             max_count = min(int((remaining_s - program.demand.sampling_cost_s) / execution_s), count)
             limits.append((max_count, f"deadline_s = {deadline_s:g}"))

@@ -52,7 +52,7 @@ class Program:
         self._testbed = testbed
         self._attempts = attempts
         self.controller = layout.controller
-        self.executions = Executions(record, compiled)
+        self.executions = Executions(record, compiled, testbed)
         self.progress = Progress(record.progress, compiled, self.executions.count)
         self.memory_bytes = estimate_program_bytes(self.packed, self.progress.total_count)
         self.pool = PoolLedger(record.pool, attempts, testbed, layout) if layout.settings.is_pooling else None

@@ -132,6 +132,7 @@ class ExecutionRecord(msgspec.Struct, omit_defaults=True):
     repeats: list[ExecutionRepeat] = []
     shot_correlation: float = 0.0
     has_barriers: bool = False
+    was_suspended: bool = False
 
 
 class LiveProgramRecord(msgspec.Struct):

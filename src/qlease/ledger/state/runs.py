@@ -186,6 +186,8 @@ class RunController:
             record.placement_version, record.delay_allowance_ns = command.version, command.delay_allowance_ns
             if command.placement != record.placement:
                 self._count_rollback(program, "move")
+                if command.placement is None:
+                    program.executions.record_suspension()
                 self._end_run(program)
                 if command.placement is not None and command.shot_correlation is not msgspec.UNSET:
                     program.executions.raise_correlation(command.shot_correlation)
