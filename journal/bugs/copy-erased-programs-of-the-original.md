@@ -48,7 +48,7 @@ A log that lacks it has forked, and begins a new instance as a copy does. The nu
 
 ## What a review of these fixes found
 
-An independent model showed four more losses on real processes. The first and the last were new with my changes.
+An independent model showed five more losses on real processes. The first and the fourth were new with my changes.
 
 | Trigger | Cause | Fix |
 |---|---|---|
@@ -56,6 +56,7 @@ An independent model showed four more losses on real processes. The first and th
 | An exact clone erases after `archive set none` | Only the present store got heartbeats | Every store does. A former one has its own task, since it may be gone |
 | A deployment's drill under 0.7.0 gets a new disk and is upgraded, and that replica claims the original's bundles | Only a replica's own superblock showed the restore | A deployment's directory counts as existing only since its `location.json`, so every upgraded deployment has inherited the bundles of 0.7.0 |
 | A copy of a directory without an archived program claims the shard's name, and its deletions reach the original's restores | Only archived programs revealed a copy | Any stored program does. A copy without one shares none with its original |
+| An exact clone starts without its store, and a deletion precedes its next heartbeat | Its marker had the original's instance, so the original's restores applied it | A deletion lists the heartbeats first, and gets 503 until the clone has its own instance |
 
 For the third, I rejected asking the peers for their marks: all of them may have been replaced, and a copied deployment has none. The cost is one `archive take-over` after a deployment's upgrade, before which deletions hold but erase no bundle of 0.7.0.
-The tests are the last three of `tests/archive/test_copies.py` and the last of `tests/cluster/test_location.py`.
+The tests are the last four of `tests/archive/test_copies.py` and the last of `tests/cluster/test_location.py`.

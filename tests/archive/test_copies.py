@@ -1,5 +1,6 @@
 """A restored or copied cluster shares its archived programs with the original, and erases none until it takes over."""
 
+import contextlib
 from unittest import mock
 
 import pytest
@@ -538,4 +539,17 @@ def test_deletion_in_a_copy_from_before_the_archive_does_not_reach_a_restore_of_
     harness.set_archive(cluster, after_s=3600)
     run_from_disks(cluster, original, 3)
     run_from_disks(cluster, harness.back_up_shard(cluster), 3)
+    assert harness.list_ids(cluster) == [job.id]
+
+
+def test_clone_that_has_not_read_its_store_leaves_no_marker_of_the_original(cluster):
+    (job,) = archive_new_programs(cluster, ["researcher"])
+    clone, store = copy_disks(cluster), cluster.object_store
+    cluster.simulator.run_for(round((archiver.HEARTBEAT_INTERVAL_S + 1) * SECOND))
+    backup, store.failure_probability = harness.back_up_shard(cluster), 1
+    run_from_disks(cluster, clone, 17)
+    store.failure_probability = 0
+    with contextlib.suppress(UnavailableError):
+        delete_program(cluster, job)
+    run_from_disks(cluster, backup, 2)
     assert harness.list_ids(cluster) == [job.id]

@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import sqlite3
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from qlease.storage.log_reader import SNAPSHOT_FILE
 from qlease.storage.records.database import RECORDS_FILE
 from qlease.storage.records.rows import build_row
 from qlease.storage.records.table import RecordTable
-from qlease.verify.audit import directory_audit
+from qlease.verify.audit import directory_audit, replica_checks
 from qlease.verify.audit.audit_records import get_audit_directory
 from qlease.verify.audit.directory_audit import audit_cluster
 from qlease.verify.audit.evidence import Violation
@@ -88,6 +89,14 @@ def test_replicas_that_await_lost_entries_do_not_count_toward_the_majority(direc
         update_replica_superblock(directory.get_node_directory(name), lost_end=(99, 10**6))
         violations.append(audit_cluster(directory.path, process_count=1, running_nodes=names * is_running).violations)
     assert violations[0] == [] and "only 1 of its 3" in str(violations[1][0])
+
+
+def test_log_of_a_stopped_replica_is_copied_after_its_end_marker_and_its_records(directory):
+    with mock.patch.object(shutil, "copyfile", wraps=shutil.copyfile) as copy_file:
+        replica_checks._copy_files(directory.get_node_directory("ledger-0-c1"), directory.path / "copy")
+    names = [call.args[0].name for call in copy_file.call_args_list]
+    is_log = [name.startswith("log-") for name in names]
+    assert names[0] == "end-marker" and is_log == sorted(is_log) and is_log[-1]
 
 
 def test_corrupt_log_of_a_running_replica_is_reported(directory):

@@ -82,7 +82,7 @@ class Archiver:
         self._writer = ArchiveWriter(access, reader.rows, ownership)
         self._eraser = eraser = Eraser(self._writer, state, deleter)
         self.deletions = EarlierDeletions(access, state, deleter, ownership, reader, eraser)
-        reader.check_program = self.deletions.check_program
+        reader.check_program, reader.is_clone = self.deletions.check_program, ownership.is_clone
         self._scan: TombstoneScan | None = None
         self._moved_ns: int | None = None
         # The stores that have a task for their heartbeats after a change of the URL.

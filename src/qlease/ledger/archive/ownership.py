@@ -62,6 +62,10 @@ class Ownership:
         """Whether no other instance precedes this one."""
         return self.lineage.founder_id == self.instance.id and self.lineage.instance_ids in ([], [self.instance.id])
 
+    def is_clone(self, url: str, found: Registry) -> bool:
+        """Return whether another log has stored a heartbeat of this instance. Any thread may call this."""
+        return found.has_unknown_heartbeat(self.instance.id, self.lineage.get_heartbeat(url))
+
     def change_lineage(self, **fields: object) -> UpdateArchive:
         """Return the command that stores `fields`. The caller must propose it in this step."""
         self._lineage = replace(self.lineage, **fields)
@@ -119,7 +123,7 @@ class Ownership:
             if not await self._access.call_store(url, identify):
                 raise registry.build_identity_error(url, cluster_id)
         await self._add_url(url)
-        if found.has_unknown_heartbeat(self.instance.id, self.lineage.get_heartbeat(url)):
+        if self.is_clone(url, found):
             self.instance = self._begin_copy()
             await self.register_instance()
             # The caller may have decided as the earlier instance.
@@ -145,8 +149,7 @@ class Ownership:
 
         def check_and_run(store: ObjectStore) -> T:
             found = registry.read_identified_registry(store, url, self.instance.cluster_id)
-            is_clone = found.has_unknown_heartbeat(self.instance.id, self.lineage.get_heartbeat(url))
-            if is_clone or found.get_owner(get_creator(prefix)) != self.instance.id:
+            if self.is_clone(url, found) or found.get_owner(get_creator(prefix)) != self.instance.id:
                 raise build_fenced_error(url)
             return job(store)
 

@@ -12,7 +12,7 @@ from qlease.ledger.archive import bundles, registry
 from qlease.ledger.archive.bundles import Bundle, Extent, Head, Manifest, ProgramEntry
 from qlease.ledger.archive.index import ProgramIndex
 from qlease.ledger.archive.periods import Lineage, Period, PeriodRows
-from qlease.ledger.archive.registry import Instance, get_creator
+from qlease.ledger.archive.registry import Instance, Registry, get_creator
 from qlease.ledger.state.machine import LedgerState
 from qlease.ledger.stored.programs import DELETED_TOMBSTONE, ClosedProgram, RowReader, decode_program
 from qlease.model.errors import ArchiveDamagedError, UnavailableError
@@ -59,7 +59,7 @@ class ArchiveReader:
     """With `is_blocking`, a read fetches what the cache lacks. Otherwise it raises `CacheMissError`.
 
     With `get_instance`, it also applies the deletion markers of other instances. A leader sets `check_program` to
-    `EarlierDeletions.check_program`.
+    `EarlierDeletions.check_program`, and `is_clone` to `Ownership.is_clone`.
     """
 
     def __init__(
@@ -72,6 +72,7 @@ class ArchiveReader:
         self.rows = PeriodRows(state.records)
         self.index = ProgramIndex(state.records.get, lambda: state.record.archive_revision)
         self.check_program: Callable[[int], None] = lambda _: None
+        self.is_clone: Callable[[str, Registry], bool] = lambda *_: False
         self._state = state
         self._open_store = open_store
         self._is_blocking = is_blocking
@@ -114,11 +115,15 @@ class ArchiveReader:
 
     def store_marker(self, program: ArchivedProgram) -> None:
         """Return once the store has a marker for the deletion of `program`. Like a read, this may need a fetch."""
-        assert self._get_instance is not None
-        bundle, program_id, instance = program.bundle, program.status.id, self._get_instance()
+        get_instance = self._get_instance
+        assert get_instance is not None
+        bundle, program_id, instance = program.bundle, program.status.id, get_instance()
 
         def put_marker() -> Fetched:
-            bundles.put_marker(store := self._open_store(bundle.url), bundle, instance.id, program_id)
+            found = registry.read_registry(store := self._open_store(bundle.url), instance.cluster_id)
+            if self.is_clone(bundle.url, found) or get_instance() != instance:
+                raise UnavailableError("this cluster is a clone, and has yet to take an identity of its own", 1.0)
+            bundles.put_marker(store, bundle, instance.id, program_id)
             registry.put_deletion(
                 store, instance.cluster_id, instance.id, program_id, round(program.status.submitted_at * 1e6)
             )

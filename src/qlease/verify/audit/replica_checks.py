@@ -16,8 +16,10 @@ from qlease.model.errors import QleaseError
 from qlease.protocol.copies import NO_ENTRY
 from qlease.protocol.layout import Layout, get_role
 from qlease.raft.inspection import InconsistentReplicaError, survey_directory, verify_replica
+from qlease.storage.detached_log import DETACHED_PREFIX
 from qlease.storage.encoding import CorruptionError, NewerFormatError
-from qlease.storage.log_reader import SNAPSHOT_FILE
+from qlease.storage.end_marker import END_MARKER_FILE
+from qlease.storage.log_reader import SEGMENT_PREFIX, SNAPSHOT_FILE
 from qlease.storage.object_store import StoreUnavailableError
 from qlease.storage.quarantine import DAMAGED_PREFIX
 from qlease.verify.audit.evidence import Violation
@@ -25,6 +27,7 @@ from qlease.verify.audit.replica_reader import ReplicaExport, export_replica
 
 # `submitted_at` can precede the time of its log entry by one microsecond for each shard.
 _SUBMISSION_MARGIN_S: Final = 0.001
+_LOG_PREFIXES: Final = (SEGMENT_PREFIX, DETACHED_PREFIX)
 
 
 class ReplicaReading(NamedTuple):
@@ -120,8 +123,13 @@ def _has_replica_data(directory: Path) -> bool:
 
 
 def _copy_files(directory: Path, output_directory: Path) -> Path:
+    """The replica may have started meanwhile, so its log is copied after the files that must not be ahead of it."""
     output_directory.mkdir()
-    for path in directory.iterdir():
-        if path.is_file() and not path.name.startswith(DAMAGED_PREFIX):
+    with contextlib.suppress(FileNotFoundError):
+        shutil.copyfile(directory / END_MARKER_FILE, output_directory / END_MARKER_FILE)
+    for path in sorted(
+        directory.iterdir(), key=lambda path: (path.name.startswith(_LOG_PREFIXES), path.name != SNAPSHOT_FILE)
+    ):
+        if path.is_file() and not path.name.startswith((DAMAGED_PREFIX, END_MARKER_FILE)):
             shutil.copyfile(path, output_directory / path.name)
     return output_directory
