@@ -342,6 +342,14 @@ def test_deadline_on_a_detour_reduces_omitted_shots_and_states_the_error_of_expl
     assert sum(explicit.counts.values()) == 1024
 
 
+def test_deadline_adds_executions_by_their_time_on_the_detour():
+    """Nine tenths of the first execution run on the direct link, which is several times faster."""
+    source = BELL.replace("cx q[0], q[1];", "cx q[0], q[1];" * 1001)
+    status, _ = run_on_detour(Submission(source, deadline_s=9, optimize=False), drain_delay_ms=1900)
+    assert status.rollback_count == 1
+    assert status.finished_at - status.submitted_at < 9
+
+
 def test_explicit_executions_stay_on_a_detour():
     assert run_on_detour(Submission(BELL, executions=1))[0].executions == 1
 

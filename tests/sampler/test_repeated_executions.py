@@ -227,3 +227,12 @@ def test_suspended_execution_is_repeated_unless_it_would_be_suspended_again(gate
     assert cluster.run_until_done()
     assert (job.status.rollback_count, job.status.executions) == (1, execution_count)
     assert (job.status.sampling_note is None) == (execution_count > 1)
+
+
+def test_repeat_that_is_suspended_too_is_the_last():
+    cluster = start_small_cluster(250)
+    job = cluster.submit(build_chains(5, (0, 1) * 4))
+    for delay_s in range(3, 40, 3):
+        submit_short_program(cluster, delay_s)
+    assert cluster.run_until_done()
+    assert job.status.executions == 2 and job.status.sampling_note.startswith("approximate counts")

@@ -118,6 +118,10 @@ class Executions:
         if (is_new or has_results) and any(repeat.replacement == first for repeat in reversed(state.repeats)):
             state.interruption_count += 1
 
+    def record_placement(self) -> None:
+        if state := self._record.executions:
+            state.placed_epoch, state.placed_remote_count = self._record.epoch, self._record.remote_count
+
     def record_suspension(self) -> None:
         if self._record.run is not None and (state := self._record.executions):
             state.was_suspended = True
@@ -153,9 +157,11 @@ class Executions:
     def _repeat_groups(self, state: ExecutionRecord, max_count: int, limit: str) -> str | None:
         """Add up to `max_count` executions. Return the limit that leaves a group without a repeat, if any does."""
         size = self._group_size
-        max_interruption_count = self._count_sampled_executions(state) // size + EXTRA_INTERRUPTION_COUNT
+        max_interruption_count = self._count_sampled_executions(state) // size
+        # Whatever has suspended a program is likely to do so again, so it gets no extra tries.
+        max_interruption_count += -1 if state.was_suspended else EXTRA_INTERRUPTION_COUNT
         if state.interruption_count > max_interruption_count:
-            max_count, limit = 0, f"the limit of {max_interruption_count:,} rollbacks"
+            max_count, limit = 0, f"the limit of {max_interruption_count + 1:,} interrupted repeats"
         elif state.was_suspended and self._measure_busy_us() * size > self._max_suspended_us * self.count:
             max_count, limit = 0, f"the limit of {self._max_suspended_us / 1e6:g} s for a suspended program"
         for first in state.interrupted[: max_count // size]:
@@ -205,9 +211,18 @@ class Executions:
         execution = self._record.progress.committed_count // self._program.circuit.operation_count
         return execution - execution % self._group_size
 
-    def _measure_busy_us(self) -> int:
-        """Return the duration of all ended runs."""
-        return sum(run.revoked_us - run.started_us for run in self._record.runs.values() if run.revoked_us)
+    def _measure_busy_us(self, first_epoch: int = 0) -> int:
+        """Return the duration of the ended runs from `first_epoch` on."""
+        runs = self._record.runs.values()
+        return sum(run.revoked_us - run.started_us for run in runs if run.revoked_us and run.epoch >= first_epoch)
+
+    def _measure_placed_execution_s(self) -> float:
+        """Return the time of an execution at the pace of the remote operations on the present placement."""
+        state, program = self._create_record(), self._program
+        if not (remote_count := self._record.remote_count - state.placed_remote_count):
+            return math.inf
+        execution_share = remote_count / (program.demand.remote_operation_count // program.executions)
+        return self._measure_busy_us(state.placed_epoch) / 1e6 / execution_share
 
     def _find_limit(self, now_us: int, pending_count: int = 0) -> tuple[int, str]:
         """Return how many more executions may follow the `pending_count` that have not run, and what limits them."""
@@ -217,7 +232,9 @@ class Executions:
         if (deadline_s := program.demand.deadline_s) is not None:
             remaining_s = (deadline_s - (now_us - record.submitted_us) / 1e6) / DEADLINE_SAFETY_FACTOR
             barrier_ns = defaults.barrier_ns if (defaults := program.demand.default_executions) else 0
-            execution_s = max(self._measure_busy_us() / count / 1e6, barrier_ns / 1e9, 1e-6)
+            execution_s = max(
+                self._measure_busy_us() / count / 1e6, self._measure_placed_execution_s(), barrier_ns / 1e9, 1e-6
+            )
             # The time of a few executions predicts little, so each run at most doubles their number.
             max_count = min(int((remaining_s - program.demand.sampling_cost_s) / execution_s), count)
             limits.append((max_count, f"deadline_s = {deadline_s:g}"))

@@ -123,6 +123,7 @@ class ExecutionRecord(msgspec.Struct, omit_defaults=True):
     `interrupted` has the first execution of each interrupted group that has no entry in `repeats`.
     `interruption_count` has the rollbacks of repeats, except those that follow another without a result between them.
     `shot_correlation` is the highest of any `PlaceProgram`. `has_barriers` adds those to a program that had none.
+    The last two fields have the program's `epoch` and `remote_count` at its last placement.
     """
 
     seed: int = 0
@@ -133,6 +134,8 @@ class ExecutionRecord(msgspec.Struct, omit_defaults=True):
     shot_correlation: float = 0.0
     has_barriers: bool = False
     was_suspended: bool = False
+    placed_epoch: int = 0
+    placed_remote_count: int = 0
 
 
 class LiveProgramRecord(msgspec.Struct):
