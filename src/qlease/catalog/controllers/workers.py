@@ -99,10 +99,17 @@ class WorkerMonitor:
 
     @property
     def is_isolated(self) -> bool:
-        """Whether no worker is known to be up, which points to the coordinators or to a restart of the cluster."""
+        """Whether no worker is known to be up, or no controller that answers reaches a majority of its relays.
+
+        That points to the coordinators or to a restart of the cluster.
+        """
         if not self.down_workers:
             return False
-        heard_workers = self.list_statuses(only_fresh=True).keys()
+        statuses = self.list_statuses(only_fresh=True)
+        heard_workers = statuses.keys()
+        controllers = heard_workers & {self._layout.controller, *self._layout.regional_controllers}
+        if controllers and all(worker in statuses[worker].unreachable_workers for worker in controllers):
+            return True
         has_lost_only_worker = self._worker_count == 1 and self._observations and not heard_workers
         return not has_lost_only_worker and heard_workers <= self.down_workers
 
