@@ -161,6 +161,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [What a controller's time goes to](controller-cost.md)
 - [The kernel on one-core hosts](small-hosts.md)
 - [A worker or a relay that needs more than its core](executor-overload.md)
+- [Throttles, stall detectors and constants](throttle-count.md)
 - [One-core hosts in the simulator](simulated-hosts.md)
 - [Scaling to a thousand one-core machines](scaling.md)
 - [`service` on 400 hosts](service-at-scale.md)

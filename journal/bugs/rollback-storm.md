@@ -17,4 +17,7 @@
 - A related loop: a backbone whose turns took 150 ms sent every step late. Its lead follows the median of 32 receipts, and each epoch gave it only one. It now covers two of its own turns.
 - A backbone whose every turn took over 200 ms was taken for silent again and again, because the lookahead of 300 ms could not cover two turns. Its own turns may now lengthen that up to the limit of a lease.
   A region waits for it without a timeout while it has no runs of its own.
+- Third fix: [turns that fit their slack](late-steps-of-a-slowed-controller.md), [cheap answers to probes](probes-starved-a-late-worker.md) and [no quick return](late-home-took-its-worker-back.md).
+  On four shared cores, where the signals left the backbone 5 to 15% of one, a run then had 454 rollbacks, 73,823 operations and a longest gap of 1.2 s. Two shorter runs before these changes had 10 and 29,913 operations.
+- Open: in the first seconds, grants can keep the backbone from answering for 0.7 s, so it moves. In two runs with counts by cause, every rollback came from that move, the return, and the new placements while its links counted as down.
 - Tests: `tests/devices/test_grant_backlog.py`, `test_overloaded_backbone.py` and `tests/verify/test_starved_programs.py`.

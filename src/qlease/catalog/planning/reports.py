@@ -28,7 +28,7 @@ class ClusterConditions(msgspec.Struct, frozen=True, kw_only=True):
     """The leader's measurements of one tick, for the whole cluster.
 
     `goodput` is None unless every shard reports. `round_trips_ns` has the compressed bytes of `RoundTrips.values_ns`.
-    While `is_isolated`, no worker is known to be up.
+    While `is_isolated`, no worker is known to be up, or no controller reaches its relays.
     """
 
     running_count: int
