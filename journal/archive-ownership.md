@@ -92,3 +92,5 @@ The first schedule found the retention defect in none of 16 seeds: with a slow s
 The campaign found one bug in the new code. An owner that was replaced during an upload abandoned it, and the upload stayed for ever once that cluster took over again. It now keeps the upload pending.
 
 With the fixes, seeds 0 to 99 of this campaign passed, and seeds 0 to 23 of the earlier one. A run on real processes went from 0.7.0 to this release, back and forward again, with a restore and two copies of the directory.
+
+Seed 207 later failed: with the claim on the shard's name, a take-over made five calls to a slow store, and each attempt outlasted its client. It now makes two for each store.

@@ -161,23 +161,15 @@ class Ownership:
         An earlier instance gets a claim even without a bundle, by which another copy of it finds this one's deletions.
         """
         origins = set(self.lineage.foreign_origins)
-        if present_url is not None:
-            creators = {self.instance.group, *self.lineage.instance_ids}
-            with contextlib.suppress(QleaseError):
-                creators |= (await self.load_registry(present_url)).list_owners(self.instance.group)
-            origins.update(Origin(present_url, creator) for creator in creators - {self.instance.id})
         origins.update(Origin(url, get_creator(prefix)) for url, prefix in self._rows.list_job_prefixes())
         async for bundle in self.iterate_bundles():
             origins.add(Origin(bundle.url, get_creator(bundle.prefix)))
         errors = []
-        for origin in sorted(origins):
+        for url in sorted({origin.url for origin in origins} | ({present_url} if present_url else set())):
             try:
-                await self.load_registry(origin.url)
-                found = await self._access.call_store(origin.url, partial(self._claim_bundles, origin, is_forced=True))
+                await self._claim_store(url, {origin.creator for origin in origins if origin.url == url}, present_url)
             except QleaseError as error:
                 errors.append(error)
-            else:
-                await self._record_origin(origin, found.get_owner(origin.creator) == self.instance.id)
         # The earlier owner's last deletions may not have been followed yet.
         self.take_over_count += 1
         known_url = present_url if present_url in self.lineage.urls else None
@@ -188,6 +180,18 @@ class Ownership:
         )
         if errors:
             raise errors[0]
+
+    async def _claim_store(self, url: str, creators: set[str], present_url: str | None) -> None:
+        """One call stores all claims, because the admin's request waits for each."""
+        found, group = await self.load_registry(url), self.instance.group
+        if url == present_url:
+            creators |= {*found.list_owners(group), *self.lineage.instance_ids} - {self.instance.id}
+        origins = [Origin(url, creator) for creator in sorted(creators)]
+        registries = await self._access.call_store(
+            url, lambda store: [self._claim_bundles(origin, store, is_forced=True) for origin in origins]
+        )
+        for origin, claimed in zip(origins, registries, strict=True):
+            await self._record_origin(origin, claimed.get_owner(origin.creator) == self.instance.id)
 
     def _list_groups(self) -> list[int]:
         return list(range(-(-self._rows.get_summary().period_count // periods.PERIODS_PER_USER_ROW)))
