@@ -15,3 +15,4 @@ A suspended execution of over 60 s is not repeated, and a shorter one only once.
 A suspension that first drains the leased operations would lose no wait at all, but leases reach seconds ahead.
 
 **Tests.** `test_deadline_adds_executions_by_their_time_on_the_detour`, `test_repeat_that_is_suspended_too_is_the_last`, `test_deadline_is_not_suspended_if_that_would_repeat_its_execution`, `test_admission_counts_the_repeat_that_a_deadline_still_needs` and `test_suspended_execution_is_repeated_unless_it_would_be_suspended_again`.
+`test_second_suspension_changes_no_wait` and `test_repeat_makes_no_earlier_deadline_late` are expected failures.

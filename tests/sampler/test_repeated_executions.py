@@ -236,3 +236,29 @@ def test_repeat_that_is_suspended_too_is_the_last():
         submit_short_program(cluster, delay_s)
     assert cluster.run_until_done()
     assert job.status.executions == 2 and job.status.sampling_note.startswith("approximate counts")
+
+
+@expect_failure("the scheduler suspends a repeat like any other run", "assert actual_ns ==")
+def test_second_suspension_changes_no_wait(sampling_jobs):
+    for delays_s in ([], [3, 7]):
+        cluster = start_small_cluster(250)
+        cluster.submit(build_chains(5, (0, 1) * 4))
+        for delay_s in delays_s:
+            submit_short_program(cluster, delay_s)
+        assert cluster.run_until_done()
+    expected_ns, actual_ns = (get_times_ns(job).tolist() for job in sampling_jobs)
+    assert actual_ns == expected_ns
+
+
+@expect_failure("a shard adds a repeat without the consent of the scheduler", "assert max(lateness_s)")
+def test_repeat_makes_no_earlier_deadline_late():
+    cluster = start_small_cluster(100)
+    source = f'OPENQASM 3; include "stdgates.inc"; qubit[2] q; bit[2] c; {"cx q[0], q[1];" * 80} c = measure q;'
+    submission = Submission(source, (0, 1), pinned=True, executions=1, shots=8, deadline_s=24)
+    first = cluster.submit(submission)
+    second = cluster.submit(replace(submission, deadline_s=19, ideal=True), "other", at_ns=cluster.time_ns + 7 * SECOND)
+    cluster.simulator.run_for(7200 * MILLISECOND)
+    restart_worker(cluster, "worker-0")
+    assert cluster.run_until_done()
+    lateness_s = [job.status.finished_at - job.status.submitted_at - job.status.deadline_s for job in (first, second)]
+    assert max(lateness_s) < 0
