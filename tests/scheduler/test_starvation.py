@@ -142,3 +142,14 @@ def test_long_programs_that_do_not_fit_together_take_turns_of_many_time_slices()
             program.acknowledged_count = tick
         run_for(scheduler, 0.25)
     assert all(2 <= program.preemption_count <= 6 for program in programs)
+
+
+def test_program_starts_as_soon_as_its_hot_link_has_capacity():
+    scheduler, demand = Scheduler(), build_demand(pinned=(0, 1), qubit_count=1)
+    programs = [scheduler.admit_program("ada", demand)]
+    while programs[-1].is_running:
+        programs.append(scheduler.admit_program("ada", demand))
+    scheduler.finish_programs(elapsed_s=TICK_S)
+    assert "times capacity" in programs[-1].blocker.message
+    scheduler.finish_programs(*programs[:-1], elapsed_s=0.01)
+    assert programs[-1].is_running

@@ -323,7 +323,12 @@ def test_suspension_allows_for_a_long_delay_after_gates_on_a_fast_link():
     assert run_beside_a_long_delay(statements, 45.0, 8, 1, link_overrides=links, **fields)[0] <= 0
 
 
-@expect_failure("a running delay counts as if it had to restart", "[1] < 5")
-def test_deadline_in_a_long_delay_leaves_its_idle_link_to_others():
-    statements = f"{'cx q[0], q[1];' * 200} delay[40s] q[1]; x q[1]; {'delay[1s] q[0]; x q[0];' * 40}"
-    assert run_beside_a_long_delay(statements, 55.0, 2, 100)[1] < 5
+RESTARTS_DELAY = expect_failure("a running delay counts as if it had to restart", "duration_s < 5")
+
+
+@pytest.mark.parametrize("last_gate", ["", pytest.param("cx q[0], q[1];", marks=RESTARTS_DELAY)])
+def test_deadline_in_a_long_delay_leaves_its_idle_link_to_others(last_gate):
+    statements = f"{'cx q[0], q[1];' * 200} delay[40s] q[1]; x q[1]; {'delay[1s] q[0]; x q[0];' * 40} {last_gate}"
+    lateness_s, duration_s = run_beside_a_long_delay(statements, 55.0, 2, 100)
+    assert lateness_s <= 0
+    assert duration_s < 5

@@ -93,6 +93,7 @@ class DeadlineSchedule:
 
         With `added`, which is about to start, only its resources count. `has_lead` says that it has a deadline too.
         """
+        indexes = indexes[np.array([self.reservations[index].needs_links for index in indexes], np.bool_)]
         if not len(indexes):
             return None
         totals, is_examined = np.stack([load.backlog_s, load.utilization, load.queue_s]), np.isin(self._rows, indexes)

@@ -340,6 +340,8 @@ class Dispatcher:
 
     def _filter_program(self, program: ScheduledProgram, now_s: float) -> Steps[Plan | None]:
         """Return the plan with which `program` can start now. Otherwise record what it waits for."""
+        if self._is_hot_resource_free(program):
+            program.next_attempt_at_s = 0.0
         blocker = self.quota_gate.check_program(program)
         # One without a plan is planned in any case, because that tells whether it lacks a device.
         if blocker is None and program.plan is not None:
@@ -365,6 +367,13 @@ class Dispatcher:
             program.next_attempt_at_s = now_s + _REVIEW_INTERVAL_S * self._time_scale
         yield
         return None
+
+    def _is_hot_resource_free(self, program: ScheduledProgram) -> bool:
+        """Return whether `program` waits for a hot resource, and its tentative plan no longer has any."""
+        blocker, plan = program.blocker, program.plan
+        if blocker is None or blocker.device is None or blocker.is_deadline or plan is None:
+            return False
+        return self.capacity.check_hot_resources(plan.footprint) is None
 
     def _list_candidates(self, program: ScheduledProgram, now_s: float) -> list[ScheduledProgram] | None:
         """Return the programs that `program` may preempt, or None if it is not its time to try."""

@@ -58,6 +58,7 @@ class ScheduledProgram:
 
     A suspension for a short program sets `waiting_since_s` to minus infinity, and does not end the time slice.
     `acknowledged_count` is None until its shard reports it, and was `start_acknowledged_count` at its last start.
+    A program with a deadline `has_remote_work` until all of its remote operations have committed.
     A run that has committed nothing is not preempted within `commit_timeout_s`.
     It `is_light` if its present run started on overloaded links, as that of a light user.
     The programs of a `sequence` share that list, and run in turn, each with its `sequence_plan`; see `batch_planner`.
@@ -73,6 +74,7 @@ class ScheduledProgram:
     is_light: bool = False
     delay_allowance_ns: int = 0
     remaining_fraction: float = 1.0
+    has_remote_work: bool = True
     blocker: Blocker | None = None
     next_attempt_at_s: float = 0.0
     next_preemption_at_s: float = 0.0

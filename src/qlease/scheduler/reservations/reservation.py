@@ -42,6 +42,10 @@ class Reservation(NamedTuple):
     reserve_s: float
     sampling_wait_s: float = 0.0
 
+    @property
+    def needs_links(self) -> bool:
+        return self.program.has_remote_work or sum(self.program_counts.values()) > 1
+
 
 def merge_data_qubits(footprints: Collection[Footprint]) -> DataQubits:
     """Return the data qubits on which `footprints` can run one after another."""
