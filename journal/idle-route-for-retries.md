@@ -54,6 +54,14 @@ Goodput in operations/s of `hold-and-wait` on a 3 x 8 grid, for three seeds on t
 | Lifetime of 32 ms | 2,908; 2,823; 2,615 | 2,916; 2,784; 2,659 |
 | `success_probability` of 0.02 | 701; 764; 754 | 703; 784; 728 |
 
+An exclusive try costs the programs around it. These are another user's operations in 3 s on a line of four processors, beside two hops from 0 to 2 with `cutoff_ms = 0.01`, in single runs:
+
+| The other program | Beside a chain: before; after | Beside 8 parallel gates |
+|---|---|---|
+| 8 parallel gates on link 0-1 | 701; 637 | 696; 645 |
+| A chain on link 2-3 | 1,148; 1,148 | 1,129; 847 |
+| A chain from 1 to 3 | 602; 443 | 449; 277 |
+
 ## What remains
 
 An exclusive try has its own controller's devices only. With regions, the other controller can still use the same links. `greedy` has no exclusive tries.

@@ -16,3 +16,6 @@ and the other is refused with 429, because it would wait beyond `max_backlog_s`.
 **Still open.** Another independent model showed a cost of this fix: a running delay counts as if it had to restart, so the deadline becomes urgent, and a program of 0.1 s waited 28.5 s for its idle link.
 The fix stays, because a missed deadline is worse. Deadlines were also still missed, by 6.2 and 1.7 s, with a link much faster than the default and with overlapping executions,
 because a share of the nominal path is applied to the placement's estimate. The first two cases are expected failures in `tests/verify/test_deadlines.py`.
+
+**Later.** A deadline whose remote operations have all committed now conflicts with nobody on its links, which fixes the reported case. With one more gate after the delay, the other program still waits.
+A general fix needs the elapsed time of every running delay, since any chain on the frontier can be the longest. `test_deadline_in_a_long_delay_leaves_its_idle_link_to_others` has both cases.

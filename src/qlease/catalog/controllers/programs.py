@@ -269,6 +269,7 @@ class ProgramReconciler(abc.ABC):
         if demand.deadline_s is not None:
             # Operations differ in duration, so a deadline counts the least advanced measure of its progress.
             remote_count = demand.remote_operation_count - progress.acknowledged_remote_operation_count
+            program.has_remote_work = remote_count > 0 or added_fraction > 0
             remote_fraction = remote_count / max(demand.remote_operation_count, 1) + added_fraction
             # Fast links or overlapping executions shorten the nominal path, but not the delays that remain on it.
             local_s = min(demand.local_path_ns, progress.remaining_path_fraction * progress.path_ns) / SECOND
