@@ -85,6 +85,8 @@ These are an executor's seeds with a rollback at the onset of twice its core, an
 | Also, slices of half a window | 0 of 8 | 0.86 |
 | **Instead, parts of a quarter of a window** | 0 of 8 | 0.93 |
 
+With all later changes, 2 of 50 seeds still had one rollback there. In both, the model suspended the host during the onset, and a correction was about 1 ms late.
+
 Those slices were a regression for a host whose turns are long without any rows. With 3 ms for each clock reading, goodput fell from 2,447 to 4,009/s to 403 to 1,177/s, in four seeds each.
 Three changes followed: the lookahead may exceed 300 ms for a child's turns (1,985 to 4,854/s), the kernel gets as long as the rest of a turn (4,615 to 5,811/s), and a tick is no shorter than a child's turn (one later rollback in four seeds, instead of four).
 
