@@ -196,12 +196,14 @@ def submit_short_program(cluster, delay_s):
     return cluster.submit(short, "other", at_ns=cluster.time_ns + delay_s * SECOND)
 
 
-def test_deadline_is_not_suspended_if_that_would_repeat_its_execution():
+@pytest.mark.parametrize(("deadline_s", "rollback_count"), [(11, 0), (3600, 1)])
+def test_deadline_is_suspended_only_if_it_has_time_for_the_repeat(deadline_s, rollback_count):
     cluster = start_small_cluster(50)
-    job = cluster.submit(build_chains(20, (0, 1) * 4, deadline_s=15))
+    job = cluster.submit(build_chains(20, (0, 1) * 4, deadline_s=deadline_s))
     short_job = submit_short_program(cluster, 1)
     assert cluster.run_until_done()
-    assert (job.status.rollback_count, job.status.executions, short_job.status.state) == (0, 1, "completed")
+    assert (job.status.rollback_count, job.status.executions) == (rollback_count, 1 + rollback_count)
+    assert (job.status.sampling_note, short_job.status.state) == (None, "completed")
 
 
 def test_admission_counts_the_repeat_that_a_deadline_still_needs():

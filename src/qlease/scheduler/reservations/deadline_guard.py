@@ -144,7 +144,8 @@ class DeadlineGuard:
             return False
         if claimant_index is not None:
             return schedule.is_yielding(program, claimant_index)
-        return bool(schedule.latest_starts_s[index] > self.now_s + schedule.reaction_s + duration_s)
+        latest_start_s = schedule.latest_starts_s[index] - schedule.repeats_s[index]
+        return bool(latest_start_s > self.now_s + schedule.reaction_s + duration_s)
 
     def is_urgent(self, program: ScheduledProgram) -> bool:
         """Return whether `program`, or the sequence that it is in, can wait no longer."""

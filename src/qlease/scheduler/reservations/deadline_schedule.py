@@ -44,7 +44,7 @@ class DeadlineSchedule:
     `needed_s` is a program's remaining time beside those that do not yield to it. To meet its deadline with the safety
     margin, it must have only those beside it from the log time `latest_starts_s`. `utilization` is by resource.
     A deadline that several schedulers have admitted `is_fixed`: none of them could guarantee its next start.
-    So is one with `Demand.has_relaxing_waits`, because a suspension would add a repeat to its work.
+    With `Demand.has_relaxing_waits`, a suspension adds up to the whole program to its work, which needs `repeats_s`.
     """
 
     def __init__(self, network: Network, reservations: Sequence[Reservation]) -> None:
@@ -70,7 +70,10 @@ class DeadlineSchedule:
         everyone_s = self._bound_times_s(alone_s, totals - own)
         self._yields_until_s = self._due_s - DEADLINE_SAFETY_FACTOR * everyone_s - self.reaction_s
         self.is_fixed = np.array([is_regional and item.footprint.spans_regions for item in reservations], np.bool_)
-        self.is_fixed |= np.array([bool(item.footprint.demand.has_relaxing_waits) for item in reservations], np.bool_)
+        footprints = [item.footprint for item in reservations]
+        durations_s = np.array([item.duration_s * bool(item.demand.has_relaxing_waits) for item in footprints])
+        self.repeats_s = DEADLINE_SAFETY_FACTOR * np.where(durations_s, durations_s + everyone_s - alone_s, 0)
+        self._yields_until_s -= self.repeats_s
         self._yields_until_s[self.is_fixed] = -np.inf
         self.needed_s = self._bound_times_s(alone_s, self._sum_unyielding(own) - own)
         self.latest_starts_s = self._due_s - DEADLINE_SAFETY_FACTOR * self.needed_s
