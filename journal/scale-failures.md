@@ -95,3 +95,15 @@ A late correction rolls its program back and counts once, so the share on time s
   In the simulator, pauses of the leader stand for them, because computation takes no virtual time.
 - **`failover`.** The control is a pause, because after a kill the closed connections would start the election at once. Goodput has recovered when every shard has acknowledged an operation
   under a live leader, and both the last 100 ms and the following second reach 90% of the rate before the fault.
+
+## Verdicts of the simulated runs before release 0.8.0
+
+Each ran once on one core of a busy machine, with seed 1. The clock is virtual, so the load does not change the results.
+
+| Experiment | Control | Default | Verdict |
+|---|---|---|---|
+| `hold-and-wait` | 40.5% of pairs consumed, 8 programs starved | 99.6%, none starved, no wait in the queue | Passed |
+| `duplicate-consumption` | 14,681 violations | None in 3,476 pairs | Passed |
+| `queueing-delay` | 99.49% of corrections on time | 100% | Passed |
+
+`hold-and-wait` still [misses its limit on the queue](bugs/idle-testbed-kept-programs-waiting.md) on seeds that pin too many data qubits to one processor.

@@ -6,6 +6,7 @@ from qlease.model.testbed import LinkOverride
 from qlease.model.time_units import SECOND
 from tests.purification.harness import build_line, build_submission, start_cluster
 from tests.verify.starvation_mixes import describe_starvation
+from tests.verify.tight_deadlines import measure_lateness_s, submit_with_tightest_deadline
 
 
 def test_cutoff_below_the_attempt_period_is_met_beside_a_busy_link():
@@ -54,3 +55,10 @@ def test_exclusive_attempts_leave_a_link_with_long_attempts_its_turn():
     job = cluster.submit(build_submission((2, 3), 1, 20))
     assert cluster.simulator.wait_until(lambda: job.is_done, 2 * SECOND)
     assert job.status.state == "completed"
+
+
+@pytest.mark.parametrize(("hop_count", "depth"), [(2, 75), (3, 18)])
+def test_tightest_deadline_allows_for_the_queues_of_a_wide_program_with_a_cutoff(hop_count, depth):
+    cluster = start_cluster(build_line(hop_count))
+    job = submit_with_tightest_deadline(cluster, build_submission((0, hop_count), 8, depth, cutoff_ms=1))
+    assert measure_lateness_s(cluster, job) <= 0

@@ -20,23 +20,23 @@ MAX_BACKOFF_FACTOR: Final = 16
 
 
 class PairQuality(NamedTuple):
-    """`min_pair_fidelity` less its tolerance or 0, and the rounds from which admission chooses for each route.
-
-    If it `is_contended`, admission expects other bookings on its links, whose unequal queues make attempts fail.
-    """
+    """`min_pair_fidelity` less its tolerance or 0, and the rounds from which admission chooses for each route."""
 
     min_fidelity: float
     round_counts: range
     noise: PairNoise
-    is_contended: bool = False
 
 
 class Swapping(NamedTuple):
-    """How one program's attempts run. One fails if its heralds span more than `cutoff_ns`."""
+    """How one program's attempts run. One fails if its heralds span more than `cutoff_ns`.
+
+    If it `is_contended`, admission expects other bookings on its links, whose unequal queues make attempts fail.
+    """
 
     is_sequential: bool
     cutoff_ns: int
     quality: PairQuality | None = None
+    is_contended: bool = False
 
 
 def choose_swapping(

@@ -9,10 +9,10 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from qlease.model.program import Demand, RunOptions
-from qlease.model.purification import add_later_links, count_required_slots
+from qlease.model.purification import add_later_links, count_required_slots, extract_pair_noise
 from qlease.model.settings import Settings
 from qlease.model.slots import build_backbone_testbed, compute_booking_limit, compute_slot_share, count_backbone_slots
-from qlease.model.swapping import Swapping, choose_generation_step, choose_swapping
+from qlease.model.swapping import PairQuality, Swapping, choose_generation_step, choose_swapping
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.model.timing import RouteTiming, compute_route_timing
@@ -119,6 +119,11 @@ class RouteModel:
         """The model for deadlines. With regions, any run may be left with half of each processor's slots."""
         return self if self.region_count == 1 else RouteModel(build_backbone_testbed(self.testbed), self.settings)
 
+    @functools.cached_property
+    def _plain_quality(self) -> PairQuality:
+        """Lets a sample of attempts model a program without purification or a minimum fidelity."""
+        return PairQuality(0.0, range(1), extract_pair_noise(self.testbed))
+
     def select_lifetime(self, pair_lifetime_ms: float) -> "RouteModel":
         """Return the model of the same devices for programs of a testbed version with `pair_lifetime_ms`."""
         if pair_lifetime_ms not in self._lifetime_models:
@@ -138,8 +143,11 @@ class RouteModel:
         if noise is not None and demand.pair_lifetime_ms is not UNSET:
             noise = add_later_links(noise, self.testbed)
         swapping = choose_swapping(self.testbed, self.settings, demand.options, noise)
-        if swapping.quality and (demand.deadline_s is not None or demand.parallelism >= 2):
-            return swapping._replace(quality=swapping.quality._replace(is_contended=True))
+        if swapping.quality:
+            return swapping._replace(is_contended=demand.deadline_s is not None or demand.parallelism >= 2)
+        # Without a deadline, a cutoff keeps its closed form, which takes far less time than a sample.
+        if demand.deadline_s is not None and demand.options.cutoff_ms is not None and demand.parallelism > 1:
+            return swapping._replace(is_contended=True)
         return swapping
 
     def get_profile(self, route: Route, swapping: Swapping | None = None) -> RouteProfile:
@@ -157,7 +165,7 @@ class RouteModel:
         minimum = f"(minimum {MIN_SUCCESS_PROBABILITY})"
         name = f"the {len(route) - 1}-hop route from processor {route[0]} to processor {route[-1]}"
         if swapping and swapping.quality:
-            if not self.get_profile(route, plain := swapping._replace(quality=None)).is_usable:
+            if not self.get_profile(route, plain := swapping._replace(quality=None, is_contended=False)).is_usable:
                 return self.describe_defect(route, plain)
             outcomes = self._sample_round_counts(route, swapping)
             defect = describe_quality_defect(swapping.quality, outcomes, MIN_SUCCESS_PROBABILITY)
@@ -199,7 +207,7 @@ class RouteModel:
         assert swapping.quality is not None
         ordered = route[:: self._choose_step(route, swapping) or 1]
         probability = MIN_SUCCESS_PROBABILITY / max(self._compute_swap_probability(route), MIN_SUCCESS_PROBABILITY)
-        is_contended = swapping.quality.is_contended and probability > _MIN_CONTENDED_PROBABILITY
+        is_contended = swapping.is_contended and probability > _MIN_CONTENDED_PROBABILITY
         outcomes: dict[int, SampledGeneration | str] = {}
         for count in swapping.quality.round_counts:
             booking_counts = self._list_booking_counts(ordered, count) if is_contended else ()
@@ -231,7 +239,9 @@ class RouteModel:
         """Of a program's numbers of rounds, take the one with the least work on the links. Each round doubles that."""
         if swapping.quality is None:
             return self._compute_profile(route, swapping, 0)
-        profiles = [self._get_profile(route, swapping._replace(quality=None))._replace(is_usable=False)]
+        profiles = [
+            self._get_profile(route, swapping._replace(quality=None, is_contended=False))._replace(is_usable=False)
+        ]
         for round_count in swapping.quality.round_counts:
             if self._describe_shortage(route, swapping, round_count):
                 break
@@ -298,19 +308,21 @@ class RouteModel:
             trips_ns = list_pool_trips_ns(testbed, route, timing, self.margin_ns)
             budget_ns = min(ns + spec.delay_ns for ns, spec in zip(windows_ns, specs, strict=True))
             windows_ns = [budget_ns - trip_ns for trip_ns in trips_ns]
+        sample = functools.partial(sample_generation, testbed, route)
         if swapping.quality is not None:
-            sample = functools.partial(sample_generation, testbed, route, self._list_slot_counts(route), swapping)
-            generation = sample(round_count).generation
-            if swapping.quality.is_contended and len(specs) > 1:
-                counts = self._list_booking_counts(route, round_count)
-                contended = sample(round_count, counts).generation.probability
-                # Contention makes no route unusable, because a retry passes the other bookings.
-                lowest = min(generation.probability, _MIN_CONTENDED_PROBABILITY)
-                generation = generation._replace(probability=max(contended, lowest))
+            generation = sample(self._list_slot_counts(route), swapping, round_count).generation
         elif swapping.is_sequential and len(specs) > 1:
             generation = model_sequential_generation(testbed, route, swapping)
         else:
             generation = model_parallel_generation(specs, windows_ns, swapping.cutoff_ns)
+        if swapping.is_contended and len(specs) > 1:
+            sampled = swapping._replace(quality=swapping.quality or self._plain_quality)
+            counts = self._list_booking_counts(route, round_count)
+            contended = sample(self._list_slot_counts(route), sampled, round_count, counts).generation.probability
+            # Contention makes no route unusable, because a retry gets an idle one.
+            lowest = min(generation.probability, _MIN_CONTENDED_PROBABILITY)
+            contended = contended if swapping.quality else min(contended, generation.probability)
+            generation = generation._replace(probability=max(contended, lowest))
         if len(specs) == 1:
             setup_ns = 2 * propagation_ns if round_count else 0
             return _Attempt(setup_ns, generation, max(trips_ns), self._get_measurement_ns(route), round_count)
