@@ -8,7 +8,7 @@ Of 514 accepted routes, 58 took over four times the expected attempts, and most 
 **Cause.** Two hops need `2 * (rounds + 1)` slots of their common processor, or else they take turns. The model knew that only for two rounds on four slots. There it delayed both hops at a tie,
 which cancels out, and ignored that a last pair also takes a slot from the other hop's first input.
 
-**Fix.** The model follows the number of missing slots, and needs its fitted factor no longer. Of 2,484 accepted routes, 33 now take over four times the expected attempts, and the worst 24 times. Nearly all are at the limit itself,
+**Fix.** The model follows the number of missing slots, and needs its fitted factor no longer. Of 2,486 accepted routes, 35 now take over four times the expected attempts, and the worst 24 times. Nearly all are at the limit itself,
 where the estimate rests on three of 2,048 samples.
 
 I first added the other hop's whole last pair to every wait on four slots. That lowered the highest minimum over five hops with two rounds from at least 0.955 to 0.944, so only the overlap counts.

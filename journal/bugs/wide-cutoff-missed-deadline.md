@@ -6,7 +6,7 @@ Found by an independent model, testing deadlines on real processes.
 
 **Cause.** A cutoff's closed form has one attempt on the route. The program's own bookings queue unequally on its links, so more attempts fail. Only purification and a minimum fidelity had a model of that.
 
-**Fix.** A program with a deadline, a cutoff and parallel gates now uses the same sample of contended attempts. On the virtual clock, 12 wide cases on two to four hops
+**Fix.** A program with a deadline, a cutoff and parallel gates now uses the same sample of contended attempts. On the virtual clock, 13 wide cases on two to four hops
 took 0.76 to 1.16 times their tightest deadline before, and 0.17 to 0.66 times after.
 
 **Cost.** Such a program needs a deadline that is 1.3 to 5.6 times as long. Applying the model to single chains too made theirs up to four times as long for nothing, so they keep the closed form.
