@@ -5,6 +5,7 @@ from random import Random
 
 import msgspec
 
+from qlease.ledger.leader.congestion import CongestionWindow
 from qlease.ledger.service import LedgerService
 from qlease.ledger.state.attempts import AttemptTable
 from qlease.ledger.state.machine import LedgerState
@@ -114,3 +115,51 @@ def test_new_programs_avoid_a_leader_with_long_steps_until_they_are_short_again(
         assert list_outcomes(10) == {(0, "shard"), (1, None)}
     cluster.simulator.run_for(3 * SECOND)
     assert list_outcomes(10) == {(0, None), (1, None)}
+
+
+def test_host_that_only_stalls_an_idle_leader_causes_no_refusal_and_no_window(monkeypatch):
+    cluster = create_cluster(monkeypatch)
+    start_long_programs(cluster)
+    cluster.simulator.run_for(SECOND)
+    for _ in range(30):
+        cluster.simulator.pause_node(LEADER, 85 * MILLISECOND)
+        cluster.simulator.run_for(100 * MILLISECOND)
+    job = submit_mirror_program(cluster, (0, 1), gate_count=4)
+    assert cluster.simulator.get_node(LEADER)._leases.window.byte_count is None
+    cluster.simulator.run_for(SECOND // 2)
+    assert not job.refusal and cluster.get_status(job)
+
+
+def test_open_window_does_not_limit_a_program_with_a_deadline(monkeypatch):
+    cluster = create_cluster(monkeypatch)
+    leader = cluster.simulator.get_node(LEADER)
+    submission = generate_mirror_program(Random(1), (0, 1), 400, pinned=True, executions=4).submission
+    for deadline_s in (None, 60):
+        cluster.submit(msgspec.structs.replace(submission, deadline_s=deadline_s))
+    assert cluster.simulator.wait_until(lambda: len(leader.state.live_runs) == 2, SECOND)
+    window = CongestionWindow(leader.state.testbed, byte_count=1000)
+    for program in leader.state.live_runs.values():
+        is_limited = window.compute_rank_limit(program, 2) < program.record.rank_limit
+        assert is_limited == (program.compiled.demand.deadline_s is None)
+
+
+def test_failed_controller_of_many_shards_needs_no_new_connection_to_a_relay(monkeypatch):
+    cluster, paths = create_cluster(monkeypatch, shard_count=8), set()
+    auditor = SimulatedAuditor(cluster)
+
+    def record_path(source, destination, payload):
+        if payload[0] in (Kind.HERALD_QUERY, Kind.HERALD_DETOUR):
+            paths.add((source, destination))
+        return payload
+
+    cluster.simulator.interceptor = record_path
+    start_long_programs(cluster)
+    cluster.simulator.run_for(3500 * MILLISECOND)
+    open_paths = set(paths)
+    cluster.crash_node("worker-0")
+    cluster.simulator.run_for(SECOND)
+    assert open_paths and paths == open_paths
+    cluster.start_node("worker-0")
+    for job in cluster.jobs:
+        cluster.cancel(job)
+    assert auditor.audit_after_recovery().violations == []

@@ -150,6 +150,8 @@ class LedgerService(ReplicatedService):
         self._status: tuple[int, api.ShardStatus] | None = None
         self._polled_index = 0
         self._has_new_report = False
+        # On the leader, the end of its last step, until the next message or step.
+        self._idle_since_ns: int | None = None
         self._due_ns = environment.read_clock()
         self._polled_ns = environment.read_clock()
         self._commit_latency = CommitLatency(environment)
@@ -243,6 +245,8 @@ class LedgerService(ReplicatedService):
         return list(map(get_worker_name, self._leases.list_suspect_workers())) if self._leases else []
 
     def handle_message(self, sender: str, payload: bytes) -> None:
+        if self._idle_since_ns is not None:
+            self._record_idle_time(self._idle_since_ns)
         if payload[0] == Kind.REPORT and self._leases is not None:
             self._leases.handle_report(payload)
             self._has_new_report = True
@@ -256,13 +260,21 @@ class LedgerService(ReplicatedService):
 
     def advance(self) -> int:
         """A wake-up costs more than the messages that it brings, so a busy leader reads them at intervals."""
+        if self._idle_since_ns is not None:
+            self._record_idle_time(self._idle_since_ns)
         due_ns = min(self._advance_if_due(), self.heralds.advance() or NEVER)
+        self._idle_since_ns = None if self._leases is None else self.environment.read_clock()
         if self.set_coalescing is None:
             return due_ns
         duration_ns = 0 if self._leases is None else self._leases.batcher.pacing.hold_ns // COALESCING_DIVISOR
         is_coalescing = duration_ns >= MIN_COALESCING_NS and bool(self.state.live_runs)
         self.set_coalescing(duration_ns * is_coalescing)
         return min(due_ns, self.environment.read_clock() + duration_ns) if is_coalescing else due_ns
+
+    def _record_idle_time(self, start_ns: int) -> None:
+        self._idle_since_ns = None
+        if self._leases is not None:
+            self._leases.saturation.add_idle_time(self.environment.read_clock() - start_ns)
 
     def _advance_if_due(self) -> int:
         """Most wake-ups of a leader bring only reports, which it holds for the next batch."""

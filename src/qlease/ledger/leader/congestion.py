@@ -3,9 +3,9 @@
 A *backlog* lasts while the leader holds reports that do not fit the log. If one persists, the leader withdraws its
 grants until it has caught up, which also measures its service rate. It then grants a window that is sized from that
 rate and grows until the next backlog. Workers may be granted less than is committed. A successor starts from the last
-logged window.
+logged window. A leader whose steps are too long also shrinks the window, without a backlog.
 
-P5 does not depend on this module. It prevents the rollbacks with which the sweep would otherwise keep that promise.
+This prevents the rollbacks with which the sweep would otherwise keep P5, and leaves a successor time to catch up.
 """
 
 from typing import Final
@@ -99,11 +99,14 @@ class CongestionWindow:
         return was_closed
 
     def compute_rank_limit(self, program: Program, run_count: int) -> int:
-        """Return the rank below which the operations of `program`, one of `run_count` live runs, are granted."""
+        """Return the rank below which the operations of `program`, one of `run_count` live runs, are granted.
+
+        An equal share of the window may be too little for a deadline, so only a closed one limits such a program.
+        """
         record, demand = program.record, program.compiled.demand
         if self.is_closed:
             return min(record.rank_limit, record.progress.committed_count)
-        if self.byte_count is None:
+        if self.byte_count is None or demand.deadline_s is not None:
             return record.rank_limit
         program_bytes = estimate_report_bytes(demand.operation_count, demand.remote_operation_count)
         window = int(self.byte_count / run_count * demand.operation_count / program_bytes) + 1
@@ -117,4 +120,3 @@ class CongestionWindow:
             decreased_bytes = max(DECREASE_FACTOR * served_bytes, MIN_EFFICIENT_BATCH_BYTES)
             self.byte_count = self._initial_bytes = min(self.byte_count or decreased_bytes, decreased_bytes)
             self._cycle_start, self._period_count = (now_ns, applied_bytes), 0.0
-            self._close_count = OVERLOAD_CLOSE_COUNT

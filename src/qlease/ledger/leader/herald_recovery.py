@@ -8,6 +8,7 @@ only the runs with an overdue pair. The same answers close the runs of a finishe
 """
 
 from collections import Counter, defaultdict
+from collections.abc import Container
 from dataclasses import dataclass, field
 from typing import Final
 
@@ -55,11 +56,13 @@ _REPEAT_INTERVAL_PER_SHARD_NS: Final = 7 * MILLISECOND
 _SCHEDULE_LIFETIME_NS: Final = SECOND
 # The interval between the queries for finished programs that are past their herald deadline.
 _CLOSING_INTERVAL_NS: Final = SECOND
+# With this many shards, a relay would need too long for their TLS handshakes when a controller that they share fails.
+_MIN_CONNECTED_SHARD_COUNT: Final = 8
 
 
 @dataclass(slots=True)
 class _QuerySchedule:
-    """The log time of a late controller's next query, and the number of its earlier ones.
+    """The log time of a late controller's next query, and the number of its earlier ones, the last at `queried_us`.
 
     `confirmed_us` has each holder's latest `HeraldConfirmation.before_us`, and `proposed_us` that of a majority.
     """
@@ -69,10 +72,11 @@ class _QuerySchedule:
     query_count: int = 0
     confirmed_us: Counter[str] = field(default_factory=Counter)
     proposed_us: int = 0
+    queried_us: int = 0
 
 
 class HeraldRecovery:
-    """Lives for one term of leadership. While every controller reports in time, it sends nothing."""
+    """Lives for one term of leadership. While every controller reports in time, it fetches nothing."""
 
     def __init__(
         self,
@@ -94,6 +98,9 @@ class HeraldRecovery:
         self._schedules: dict[int, _QuerySchedule] = {}
         # By holder and incarnation, the time before which no push is answered.
         self._answer_due_ns: dict[tuple[str, int], int] = {}
+        # By holder, the latest `HeraldConfirmation.before_us`, for any controller.
+        self._answered_us = Counter[str]()
+        self._unconnected_holders: list[str] = []
         self._detour_counts: Counter[str] = Counter()
         # By incarnation, the numbers of the heralds that are listed or that this term has queued.
         self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
@@ -152,6 +159,18 @@ class HeraldRecovery:
             self._closing_due_us = now_us + _CLOSING_INTERVAL_NS // 1000
             self._close_finished_runs(now_us)
 
+    def connect_to_next_holder(self) -> None:
+        """Send an empty query to the next relay in turn, so that its connection is open before a controller fails."""
+        if self._state.layout.shard_count < _MIN_CONNECTED_SHARD_COUNT:
+            return
+        if not self._unconnected_holders:
+            workers = sorted(self._list_controllers())
+            names = (name for worker in workers for group in self._list_holder_groups(worker) for name in group)
+            self._unconnected_holders = [name for name in dict.fromkeys(names) if name != self._environment.name]
+        if self._unconnected_holders:
+            query = HeraldQuery(self._state.shard, 0, {}, {})
+            self._environment.send(self._unconnected_holders.pop(0), encode_payload(Kind.HERALD_QUERY, query))
+
     def query_late_controllers(self, now_us: int) -> bool:
         """Ask for every herald that a controller has not reported by `now_us`, and return whether there may be any."""
         workers = sorted(self._find_late_controllers(now_us, now_us))
@@ -208,13 +227,26 @@ class HeraldRecovery:
         push_delay_ns = PUSH_INTERVAL_NS + self._compute_repeat_interval_ns() * (query_count >= _FIRST_QUERY_COUNT)
         query = HeraldQuery(state.shard, now_us, known_numbers, record.listed_heralds, push_delay_ns)
         if state.layout.protocol_version >= RELEASE_0_8_VERSION:
-            query.confirmed_incarnation, query.term = record.incarnation, self._term
-        self._send_query(worker, query, query_count)
+            # A silent worker's incarnation is 0, and the relays confirm only one that the query lists.
+            query.confirmed_incarnation, query.term = (
+                record.incarnation or next(reversed(record.sequences), 0),
+                self._term,
+            )
+        schedule, direct_holders = self._schedules.get(worker), set[str]()
+        if query.term is not None and schedule is not None and state.layout.shard_count >= _MIN_CONNECTED_SHARD_COUNT:
+            # A detour may need a new connection, so it goes only to a relay that has not confirmed the last query.
+            holders = set[str]().union(*self._list_holder_groups(worker))
+            direct_holders = {name for name in holders if self._answered_us[name] >= schedule.queried_us}
+            schedule.queried_us = now_us
+        self._send_query(worker, query, query_count, direct_holders)
 
-    def _send_query(self, worker: int, query: HeraldQuery, query_count: int) -> None:
+    def _send_query(
+        self, worker: int, query: HeraldQuery, query_count: int, direct_holders: Container[str] = ()
+    ) -> None:
         """Send `query` to each relay of `worker`, directly and through the followers in turn.
 
-        After the first `_FIRST_QUERY_COUNT`, the queries to a relay alternate between those two ways.
+        After the first `_FIRST_QUERY_COUNT`, the queries to a relay alternate between those two ways. Those to
+        `direct_holders` take no detour.
         """
         state, name = self._state, self._environment.name
         payload, is_first = encode_payload(Kind.HERALD_QUERY, query), query_count <= _FIRST_QUERY_COUNT
@@ -226,7 +258,7 @@ class HeraldRecovery:
                     self._accept_response(response)
                 continue
             follower = followers[-(self._detour_counts[holder] + 1) % len(followers)] if followers else holder
-            has_detour = is_first or (query_count + index) % 2 == 1
+            has_detour = (is_first or (query_count + index) % 2 == 1) and holder not in direct_holders
             if has_detour and follower != holder:
                 self._environment.send(follower, encode_detour(holder, payload))
             if is_first or not has_detour or follower == holder:
@@ -269,6 +301,7 @@ class HeraldRecovery:
         # The query of an earlier leader may have omitted heralds that it failed to commit.
         if confirmation.term != self._term:
             return
+        self._answered_us[holder] = max(self._answered_us[holder], confirmation.before_us)
         if (confirmed_us := self._closing_confirmations.get(confirmation.incarnation)) is not None:
             confirmed_us[holder] = max(confirmed_us[holder], confirmation.before_us)
         for worker, schedule in self._schedules.items():

@@ -118,7 +118,7 @@ class LeaseService:
         self._load_layout()
         self.batcher = ReportBatcher(environment, replica, state)
         self.window = CongestionWindow(state.testbed, state.record.window_bytes or None)
-        self._saturation = SaturationMeter(state.testbed)
+        self.saturation = SaturationMeter(state.testbed)
         self._started_ns = self._caught_up_ns = self._ticked_ns
         self._first_run = state.next_run
         self._term = LeaderTerm(replica.applied_index, replica.read_log_time())
@@ -164,7 +164,8 @@ class LeaseService:
 
     def estimate_backlogs_s(self) -> dict[str, float]:
         """Return `MemoryStatus.backlogs_s`, which is empty while the links and not this leader set the pace."""
-        return self._saturation.estimate_backlogs_s(self._state.programs.values() if self.window.is_overloaded else ())
+        is_overloaded = self.window.is_overloaded or self.saturation.is_saturated
+        return self.saturation.estimate_backlogs_s(self._state.programs.values() if is_overloaded else ())
 
     def list_silent_workers(self) -> list[int]:
         """Return the workers that send nothing or no reports, and those that no grant reaches."""
@@ -257,7 +258,7 @@ class LeaseService:
             self._load_layout()
         self._plans.scan_chunk()
         self.batcher.record_commit()
-        batcher, is_saturated = self.batcher, self._saturation.is_saturated
+        batcher, is_saturated = self.batcher, self.saturation.is_critical
         if self.window.update_window(
             now_ns, batcher.has_backlog, batcher.applied_bytes, is_saturated, batcher.backlog_ns
         ):
@@ -273,7 +274,7 @@ class LeaseService:
             stall_ns = max(elapsed_ns - 2 * TICK_NS, 0)
             self._caught_up_ns = max(self._caught_up_ns, now_ns + min(stall_ns, CATCH_UP_NS))
             delay_ns = elapsed_ns - TICK_NS if self._programs_by_worker else 0
-            self._saturation.add_tick(elapsed_ns, delay_ns, batcher.applied_bytes)
+            self.saturation.add_tick(elapsed_ns, delay_ns, batcher.applied_bytes)
             self._tick(now_ns, elapsed_ns - stall_ns)
             self._ticked_ns = now_ns
         if now_ns >= self._get_batch_due_ns():
@@ -390,6 +391,7 @@ class LeaseService:
         if now_ns >= self._stall_check_ns:
             self._stall_check_ns = now_ns + STALL_CHECK_INTERVAL_NS
             self._update_pacing()
+            self.recovery.connect_to_next_holder()
             live_programs, now_us = state.live_runs.values(), state.record.time_us
             busy_runs = self.list_busy_runs()
             if runs := self._stall_guard.list_waiting_runs(live_programs, busy_runs, now_us, state.stall_timeout_us):
