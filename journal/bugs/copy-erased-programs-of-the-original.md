@@ -58,5 +58,5 @@ An independent model showed five more losses on real processes. The first and th
 | A copy of a directory without an archived program claims the shard's name, and its deletions reach the original's restores | Only archived programs revealed a copy | Any stored program does. A copy without one shares none with its original |
 | An exact clone starts without its store, and a deletion precedes its next heartbeat | Its marker had the original's instance, so the original's restores applied it | A deletion lists the heartbeats first, and gets 503 until the clone has its own instance |
 
-For the third, I rejected asking the peers for their marks: all of them may have been replaced, and a copied deployment has none. The cost is one `archive take-over` after a deployment's upgrade, before which deletions hold but erase no bundle of 0.7.0.
+For the third, I rejected asking the peers for their marks: all of them may have been replaced, and a copied deployment has none, which the same model then showed to erase too. The cost is one `archive take-over` after a deployment's upgrade, before which deletions hold but erase no bundle of 0.7.0.
 The tests are the last four of `tests/archive/test_copies.py` and the last of `tests/cluster/test_location.py`.
