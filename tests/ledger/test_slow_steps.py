@@ -124,10 +124,10 @@ def test_host_that_only_stalls_an_idle_leader_causes_no_refusal_and_no_window(mo
     for _ in range(30):
         cluster.simulator.pause_node(LEADER, 85 * MILLISECOND)
         cluster.simulator.run_for(100 * MILLISECOND)
-    job = submit_mirror_program(cluster, (0, 1), gate_count=4)
-    assert cluster.simulator.get_node(LEADER)._leases.window.byte_count is None
-    cluster.simulator.run_for(SECOND // 2)
-    assert not job.refusal and cluster.get_status(job)
+    leases = cluster.simulator.get_node(LEADER)._leases
+    assert leases.window.byte_count is None and leases.estimate_backlogs_s() == {}
+    job = submit_mirror_program(cluster, (1, 2), gate_count=4)
+    assert cluster.simulator.wait_until(lambda: job.is_done, 5 * SECOND) and job.status.state == "completed"
 
 
 def test_open_window_does_not_limit_a_program_with_a_deadline(monkeypatch):

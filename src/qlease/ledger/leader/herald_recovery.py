@@ -58,6 +58,8 @@ _SCHEDULE_LIFETIME_NS: Final = SECOND
 _CLOSING_INTERVAL_NS: Final = SECOND
 # With this many shards, a relay would need too long for their TLS handshakes when a controller that they share fails.
 _MIN_CONNECTED_SHARD_COUNT: Final = 8
+# Half of the time after which an idle connection closes.
+_CONTACT_INTERVAL_NS: Final = 60 * SECOND
 
 
 @dataclass(slots=True)
@@ -100,7 +102,7 @@ class HeraldRecovery:
         self._answer_due_ns: dict[tuple[str, int], int] = {}
         # By holder, the latest `HeraldConfirmation.before_us`, for any controller.
         self._answered_us = Counter[str]()
-        self._unconnected_holders: list[str] = []
+        self._contacted_us = Counter[str]()
         self._detour_counts: Counter[str] = Counter()
         # By incarnation, the numbers of the heralds that are listed or that this term has queued.
         self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
@@ -159,17 +161,17 @@ class HeraldRecovery:
             self._closing_due_us = now_us + _CLOSING_INTERVAL_NS // 1000
             self._close_finished_runs(now_us)
 
-    def connect_to_next_holder(self) -> None:
-        """Send an empty query to the next relay in turn, so that its connection is open before a controller fails."""
+    def connect_to_next_holder(self, now_us: int) -> None:
+        """Send an empty query to one relay that has had none for long, so that a connection to it stays open."""
         if self._state.layout.shard_count < _MIN_CONNECTED_SHARD_COUNT:
             return
-        if not self._unconnected_holders:
-            workers = sorted(self._list_controllers())
-            names = (name for worker in workers for group in self._list_holder_groups(worker) for name in group)
-            self._unconnected_holders = [name for name in dict.fromkeys(names) if name != self._environment.name]
-        if self._unconnected_holders:
-            query = HeraldQuery(self._state.shard, 0, {}, {})
-            self._environment.send(self._unconnected_holders.pop(0), encode_payload(Kind.HERALD_QUERY, query))
+        groups = (group for worker in sorted(self._list_controllers()) for group in self._list_holder_groups(worker))
+        for holder in (name for group in groups for name in group if name != self._environment.name):
+            if now_us - self._contacted_us[holder] > _CONTACT_INTERVAL_NS // 1000:
+                self._contacted_us[holder] = now_us
+                query = HeraldQuery(self._state.shard, 0, {}, {})
+                self._environment.send(holder, encode_payload(Kind.HERALD_QUERY, query))
+                return
 
     def query_late_controllers(self, now_us: int) -> bool:
         """Ask for every herald that a controller has not reported by `now_us`, and return whether there may be any."""
