@@ -61,6 +61,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [A small program waits for no interval](prompt-reports.md)
 - [Followers forward a loaded leader's entries](forwarded-replication.md)
 - [Load and changes of leader](load-and-elections.md)
+- [Saturated shard leaders](saturated-leaders.md)
 - [Final states by construction](final-by-construction.md)
 - [Heralds of a lost worker](lost-heralds.md)
 - [Copies before heralds](herald-copies.md)
