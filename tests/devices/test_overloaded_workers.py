@@ -7,6 +7,7 @@ from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.herald_copies import decode_batch
 from qlease.protocol.node import Kind
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
+from tests.devices.overload import OverloadedCluster
 from tests.verify.harness import build_line_testbed, submit_mirror_program
 
 # Two busy links give an executor this many steps per second.
@@ -149,3 +150,23 @@ def test_loaded_testbed_survives_a_stall_that_follows_one_of_its_controller(work
         cluster.simulator.run_for(600 * MILLISECOND)
     assert count_events(cluster, "rollbacks") == rollback_count
     assert count_events(cluster, "remote_operations") - operation_count > 15_000
+
+
+@pytest.mark.parametrize(("topology", "turn_ms"), [("crossing", 30), ("crossing", 60), ("regional", 40)])
+def test_controller_whose_turns_have_a_fixed_cost_seldom_pauses(monkeypatch, topology, turn_ms):
+    """Fewer events would not shorten such a turn, so each must cover the time until the next."""
+    overloaded = OverloadedCluster(monkeypatch, "controller", topology, 400)
+    simulator = overloaded.cluster.simulator
+    controller, process = simulator.get_node(overloaded.name)._controller, simulator.hosts[overloaded.name].process
+    send_schedule = controller._send_schedule
+
+    def send_schedule_slowly(schedule):
+        send_schedule(schedule)
+        process.local_time_ns += turn_ms * MILLISECOND
+
+    overloaded.submit_programs()
+    overloaded.measure(0.6)
+    monkeypatch.setattr(controller, "_send_schedule", send_schedule_slowly)
+    overloaded.measure(1)
+    sample = overloaded.measure(1.5)
+    assert (sample.paused_share, sample.rollback_count) == (pytest.approx(0, abs=0.1), 0)

@@ -79,10 +79,10 @@ class Pacing:
             self._child_backlog_ns = min(max(self._child_backlog_ns, backlog_ns), self.max_lead_ns)
         self.lookahead_ns = max(self.lookahead_ns, min(self.backlog_ns + self.stall_ns, self._compute_limit_ns()))
 
-    def allow_lead(self, lead_ns: int) -> int:
-        """Return `lead_ns`, up to the limit that a lease sets, and leave a tick of the lookahead beyond it."""
+    def allow_lead(self, lead_ns: int, span_ns: int) -> int:
+        """Return `lead_ns`, and leave `span_ns` of the lookahead beyond it, both up to the limit that a lease sets."""
         lead_ns = min(lead_ns, self.max_lead_ns)
-        self.lookahead_ns = max(self.lookahead_ns, lead_ns + min(self.tick_ns, MIN_BUFFER_NS))
+        self.lookahead_ns = max(self.lookahead_ns, min(lead_ns + span_ns, self.max_lead_ns + MIN_BUFFER_NS))
         return lead_ns
 
     def update_durations(self, path_ns: int, herald_count: int, elapsed_ns: int) -> None:

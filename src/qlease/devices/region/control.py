@@ -16,7 +16,7 @@ from qlease.devices.kernel.scheduler import Schedule, Scheduler
 from qlease.devices.kernel.tables import NEVER_NS, RESERVATION_ROW, Records
 from qlease.devices.load_queue import LoadQueue
 from qlease.devices.messages import BackbonePart, ChannelMessage, RunReady, SchedulePart, Window
-from qlease.devices.pacing import MAX_LEAD_STALL_NS
+from qlease.devices.pacing import BACKLOG_TURN_COUNT, MAX_LEAD_STALL_NS
 from qlease.devices.region import tracing
 from qlease.devices.region.grouping import NO_ROWS, pack_groups, select_rows
 from qlease.devices.region.reporting import report_heralds
@@ -65,7 +65,7 @@ class Controller(Generic[SchedulerT]):
         self._is_child_behind = False
         # When the present wait for credits times out.
         self._credit_timeout_ns = NEVER_NS
-        self._herald_count = self._pause_ns = self._idle_until_ns = 0
+        self._herald_count = self._pause_ns = self._idle_until_ns = self._turn_start_ns = 0
         seed = host.random.getrandbits(64)
         self.scheduler = scheduler_type(
             host.testbed, host.layout.settings, host.layout.processor_workers, seed, host.is_tracing
@@ -215,10 +215,14 @@ class Controller(Generic[SchedulerT]):
         self._is_child_behind |= max(self._turn_limit.turn_ns, self._relay_queue.queue_ns) > pacing.tick_ns
         # The steps leave after this turn, and their heralds' receipts can wait for the next.
         turn_ns = max(self._turn_limit.turn_ns, min(self._turn_limit.last_turn_ns, MAX_LEAD_STALL_NS))
-        lead_ns = pacing.allow_lead(pacing.lead_ns + 2 * turn_ns)
+        # A turn that covered less than the time until the next would pause the links, however few its events are.
+        interval_ns, self._turn_start_ns = self._events.real_ns - self._turn_start_ns, self._events.real_ns
+        span_ns = max(pacing.tick_ns, min(2 * interval_ns, BACKLOG_TURN_COUNT * self._turn_limit.turn_ns))
+        lead_ns = pacing.allow_lead(pacing.lead_ns + 2 * turn_ns, span_ns)
+        max_lead_ns = max(pacing.lookahead_ns - span_ns, lead_ns)
         if self._is_child_behind or credit.span_ns < pacing.tick_ns:
             lead_ns = max(lead_ns, pacing.pause_lead_ns + pacing.backlog_ns) if credit.span_ns else NEVER_NS
-        lead_ns = max(min(lead_ns, pacing.lookahead_ns - pacing.tick_ns), pacing.pause_lead_ns)
+        lead_ns = max(min(lead_ns, max_lead_ns), pacing.pause_lead_ns)
         earliest_ns = self._events.real_ns + lead_ns
         start_ns = max(earliest_ns, self.scheduler.next_event_ns)
         horizon_ns = min(self._get_horizon_ns(), start_ns + credit.span_ns - 1)
