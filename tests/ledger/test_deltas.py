@@ -11,6 +11,7 @@ from qlease.ledger.state.machine import LedgerState
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.node import Kind
 from qlease.raft import messages
+from qlease.raft.health.load import LoadMeter
 from qlease.raft.replication.deltas import DELTA_INTERVAL_NS
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.verify.harness import create_cluster, submit_mirror_program
@@ -73,7 +74,11 @@ def test_adopted_state_equals_the_replayed_one(monkeypatch, policy, loss_share):
     assert auditor.audit_after_recovery().violations == []
 
 
-def test_only_the_new_leader_applies_entries_in_a_failover(monkeypatch):
+@pytest.mark.parametrize("is_loaded", [False, True])
+def test_only_the_new_leader_applies_entries_in_a_failover(monkeypatch, is_loaded):
+    """The successor of a loaded leader applies its log before its election."""
+    monkeypatch.setattr(LoadMeter, "is_loaded", lambda *_: is_loaded)
+    monkeypatch.setattr(LoadMeter, "estimate_applied_bytes", lambda *_: 0)
     cluster = create_cluster()
     auditor, applying_states, finish_entry = SimulatedAuditor(cluster), set(), LedgerState.finish_entry
     submit_mirror_program(cluster, gate_count=200, executions=20)

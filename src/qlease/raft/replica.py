@@ -73,6 +73,7 @@ class Replica(Member):
         self._follower: Follower | None = None
         # Deltas are between committed states, so they outlast a change of leader.
         self._deltas: DeltaReceiver | None = None
+        self._prepared_deltas: DeltaSender | None = None
         self._due_ns = NEVER
         self._is_late = False
 
@@ -252,12 +253,9 @@ class Replica(Member):
             if self.leader == self.name:
                 # The followers store the first entry while this replica applies its backlog.
                 return min(now_ns, self._send_and_write(Leader.replicate))
-        elif self._leader.deltas is None and self.delta_state_machine is not None and self.peers:
-            self._leader.deltas = (
-                None
-                if self._snapshotter.is_installing
-                else DeltaSender(self, self.delta_state_machine, self._leader.fan_out)
-            )
+        elif not (self._leader.deltas or self._snapshotter.is_installing) and self.delta_state_machine and self.peers:
+            self._leader.deltas = self._prepared_deltas or DeltaSender(self, self.delta_state_machine)
+            self._prepared_deltas = None
         was_late, self._is_late = self._is_late, self._leader is not None and self._leader.is_late(now_ns)
         # The driver sends at the end of a step, so a late leader's heartbeats get a step of their own. If every step is
         # late, that would only delay the entries.
@@ -306,6 +304,7 @@ class Replica(Member):
         if message.term < self.term:
             self.send(sender, messages.AppendReply(self.term, self.incarnation, False, 0, 0, 0, None))
             return
+        self._end_preparation()
         if self._follower is None or message.term > self._follower.term:
             self._leave_role("another replica leads", Follower(self, sender, message.term, self._snapshotter))
             self.record_first_leader()
@@ -338,6 +337,13 @@ class Replica(Member):
                 leader.deltas.close()
             leader.proposals.abort()
         self._election.abandon_campaign()
+        self._end_preparation()
+
+    def _end_preparation(self) -> None:
+        self._election.preparation_ns = NEVER
+        if self._prepared_deltas is not None:
+            self._prepared_deltas.close()
+            self._prepared_deltas = None
 
     def _advance_leader(self, leader: Leader, now_ns: int) -> None:
         leader.update_commit_index()
@@ -387,14 +393,17 @@ class Replica(Member):
                 # A delta gets a step of its own.
                 return True
             if (deltas := self._deltas) is not None:
-                if (delta := deltas.adopt_delta()) is not None:
+                if self._prepared_deltas is None and (delta := deltas.adopt_delta()) is not None:
                     # A restart would apply these entries.
                     self._snapshotter.apply_time_ns += delta.apply_time_ns
                     byte_count = log.count_bytes(delta.base_index, delta.index)
                     self.load.add_apply_time(start_ns, delta.apply_time_ns, byte_count)
                     return applier.applied_index < log.applicable_index
-                if deltas.is_waiting(start_ns) and start_ns < self._election.preparation_ns:
-                    return False
+                if deltas.is_waiting(start_ns):
+                    if start_ns < self._election.preparation_ns:
+                        return False
+                    assert self.delta_state_machine is not None
+                    self._prepared_deltas = self._prepared_deltas or DeltaSender(self, self.delta_state_machine)
             index, entry_start_ns = applier.applied_index + 1, self.environment.read_clock()
             results = applier.apply_entry(log.get_entry(index))
             duration_ns = self.environment.read_clock() - entry_start_ns
@@ -404,9 +413,9 @@ class Replica(Member):
             # The limit keeps a pause of the process out of the estimate.
             self.apply_cost.add_entry(byte_count, min(duration_ns, self.election_timeout_ns))
             self.load.add_apply_time(start_ns, min(duration_ns, self.election_timeout_ns // 2), byte_count)
+            if (sender := self._leader.deltas if self._leader else self._prepared_deltas) is not None:
+                sender.add_entry(start_ns, byte_count, duration_ns, grace_ns)
             if self._leader is not None:
-                if self._leader.deltas is not None:
-                    self._leader.deltas.add_entry(start_ns, byte_count, duration_ns, grace_ns)
                 self._leader.proposals.complete(index, results)
             if self.environment.read_clock() - start_ns > max(_APPLY_SLICE_NS, grace_ns // 2):
                 return True
@@ -422,7 +431,7 @@ class Replica(Member):
 
     def _advance_deltas(self, now_ns: int) -> int:
         if self._leader is not None and self._leader.deltas is not None:
-            return self._leader.deltas.advance(now_ns)
+            return self._leader.deltas.advance(now_ns, self._leader.fan_out)
         if self._deltas is None or self.applied_index >= self.log.commit_index:
             return NEVER
         due_ns = min(self._deltas.get_deadline_ns(), self._election.preparation_ns)

@@ -37,12 +37,14 @@ class DeltaStateMachine(Protocol):
 
 
 class DeltaSender:
-    """Sends consecutive deltas from the leader's present state on. `base_index` is where the last one began."""
+    """Sends consecutive deltas from the leader's present state on. `base_index` is where the last one began.
 
-    def __init__(self, member: Member, state_machine: DeltaStateMachine, fan_out: FanOut) -> None:
+    A likely successor creates one before it applies an entry itself, so that its first delta fits the others' state.
+    """
+
+    def __init__(self, member: Member, state_machine: DeltaStateMachine) -> None:
         self._member = member
         self._state_machine = state_machine
-        self._fan_out = fan_out
         self.base_index = self._index = member.applied_index
         self._due_ns = NEVER
         self._apply_time_ns = self._byte_count = 0
@@ -64,14 +66,14 @@ class DeltaSender:
     def is_due(self, now_ns: int) -> bool:
         return now_ns >= self._due_ns and not self._member.applier.fragment_count
 
-    def advance(self, now_ns: int) -> int:
+    def advance(self, now_ns: int, fan_out: FanOut) -> int:
         """Send a delta if one is due, and return the time of the next."""
         member, records = self._member, self._member.storage.records
         if self.is_due(now_ns):
             rows, records.captured_rows = records.captured_rows or [], []
             data = self._state_machine.create_delta()
             delta = Delta(member.term, self._index, member.applied_index, self._apply_time_ns, rows, data)
-            self._fan_out.send_delta(delta)
+            fan_out.send_delta(delta)
             self.base_index, self._index = self._index, member.applied_index
             self._due_ns, self._apply_time_ns, self._byte_count = NEVER, 0, 0
         return NEVER if member.applier.fragment_count else self._due_ns
