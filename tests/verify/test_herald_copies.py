@@ -21,6 +21,7 @@ from qlease.verify.audit.pair_checks import ISOLATION_CAUSE
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.simulator import START_UNIX_NS, NetworkFaults
+from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 from tests.verify.test_lost_heralds import (
     NETWORK_LATENCY_NS,
@@ -236,6 +237,67 @@ def test_no_pair_is_listed_late_by_a_minority_that_is_cut_off_with_the_worker(co
     heal_partition()
     assert auditor.audit_after_recovery().violations == []
     assert_first_epoch_is_listed(cluster, job)
+
+
+def crash_worker_with_cut_off_minority(cluster, is_restarted=False):
+    """Only that minority of the relays has the last copies. Return the function that ends the partition."""
+    names = [WORKER, *list_candidates(cluster.layout, 0)[: cluster.layout.coordinator_count // 2]]
+    others = cluster.simulator.hosts.keys() - set(names)
+    heal_worker = cluster.simulator.partition_network(names[:1], others)
+    heal_relays = cluster.simulator.partition_network(names[1:], others)
+    cluster.simulator.run_for(200 * MILLISECOND)
+    restart = crash_worker(cluster, WORKER)
+    heal_worker()
+    if is_restarted:
+        restart()
+    cluster.simulator.run_for(2800 * MILLISECOND)
+    return heal_relays if is_restarted else lambda: (heal_relays(), restart())
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("coordinator_count", [3, 5])
+def test_copies_that_only_a_minority_has_stored_are_not_listed_late(coordinator_count, is_restarted):
+    cluster, auditor, job = start_program(coordinator_count=coordinator_count)
+    crash_worker_with_cut_off_minority(cluster, is_restarted)()
+    assert auditor.audit_after_recovery().violations == []
+    assert_first_epoch_is_listed(cluster, job)
+    assert not any(cluster.simulator.get_node(name).heralds._copies for name in cluster.layout.list_relays())
+
+
+@expect_failure("only the leader that has queried the relays knows their coverage", "assert auditor.audit_after")
+def test_later_leader_lists_no_copy_of_a_minority_late():
+    cluster, auditor, _ = start_program()
+    end_fault = crash_worker_with_cut_off_minority(cluster)
+    restart_worker(cluster, cluster.find_leader(cluster.groups[1]))
+    cluster.simulator.run_for(2 * SECOND)
+    end_fault()
+    assert auditor.audit_after_recovery().violations == []
+
+
+@pytest.mark.parametrize("is_worker_running", [False, True])
+def test_herald_is_listed_although_a_majority_lacks_it_after_the_loss_of_a_disk(is_worker_running):
+    """The last relay gets no copy, the second loses its disk, and the first is cut off. No report arrives."""
+    cluster, _, job = start_program()
+    simulator, (first, second, last) = cluster.simulator, list_candidates(cluster.layout, 0)
+    simulator.interceptor = lambda source, _, data: None if source == WORKER and data[0] == Kind.REPORT else data
+    heals = [simulator.partition_network([WORKER], [last])]
+    heals.append(simulator.partition_network([first], cluster.groups[1]))
+    heals.append(simulator.partition_network([WORKER], cluster.groups[1], is_one_way=True))
+    herald_count = len(list_heralds(cluster))
+    simulator.run_for(100 * MILLISECOND)
+    assert len(list_heralds(cluster)) > herald_count
+    del cluster.herald_disks[second]
+    restart_worker(cluster, second)
+    simulator.run_for(100 * MILLISECOND * is_worker_running)
+    restart = crash_worker(cluster, WORKER)
+    simulator.run_for(3 * SECOND)
+    expected_ids = {record.pair_id for record, _ in list_heralds(cluster)}
+    assert expected_ids - {pair.id for pair in cluster.read_pairs(job)}
+    simulator.interceptor = None
+    for end_fault in (*heals, restart):
+        end_fault()
+    simulator.run_for(SECOND)
+    assert expected_ids <= {pair.id for pair in cluster.read_pairs(job)}
 
 
 def test_copy_that_arrives_after_its_cancellation_is_not_listed():

@@ -23,6 +23,7 @@ from qlease.protocol.herald_copies import (
 )
 from qlease.protocol.quorum import count_majority
 from qlease.protocol.relay_choice import list_candidates
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 
 # A batch is first repeated after twice its usual round trip, a tick and this long, and then at doubling intervals.
 _RECEIPT_MARGIN_NS: Final = 3 * MILLISECOND
@@ -52,6 +53,7 @@ class _Batch:
     copies: list[HeraldCopy]
     resend_ns: int = 0
     deadline_ns: int = 0
+    store_ids: dict[str, int] = field(default_factory=dict)
     holders: set[str] = field(default_factory=set)
     continuations: list[Continuation] = field(default_factory=list)
 
@@ -68,6 +70,7 @@ class HeraldCopier:
         self._relays = list_candidates(host.layout, worker)
         self._timeout_ns = min(compute_timeouts(host.testbed, host.layout.settings).sweep_ns, NEVER_NS >> 2)
         self._batches: deque[_Batch] = deque()
+        self._store_ids = dict.fromkeys(self._relays, 0)
         self._incarnation = self._sequence = self._sent_ns = self.sent_frame_count = 0
         # By shard, the numbers that are listed or cancelled, and the shards whose set the relays have not been sent.
         self._settled_numbers: defaultdict[int, list[int]] = defaultdict(list)
@@ -91,6 +94,8 @@ class HeraldCopier:
         last_birth_ns = 1000 * max(copy.last_birth_us for copy in copies)
         self._batches.append(batch := _Batch(self._sequence, self._timeline.now_ns, last_birth_ns, copies))
         batch.deadline_ns = max(start_ns + self._timeout_ns, 1000 * min(copy.first_birth_us for copy in copies))
+        if self._host.layout.protocol_version >= RELEASE_0_8_VERSION:
+            batch.store_ids = self._store_ids.copy()
         self._send_batch(batch)
 
     def call_when_stored(self, continuation: Continuation) -> None:
@@ -101,8 +106,14 @@ class HeraldCopier:
 
     def handle_receipt(self, relay: str, receipt: HeraldReceipt) -> None:
         index = receipt.sequence - self._batches[0].sequence if self._batches else -1
+        if relay in self._store_ids:
+            self._store_ids[relay] = receipt.store_id
         if receipt.incarnation == self._incarnation and 0 <= index < len(self._batches):
-            self._batches[index].holders.add(relay)
+            batch = self._batches[index]
+            # After the deadline, an earlier process of the relay may have sealed the batch's copies.
+            is_restarted = batch.store_ids.get(relay, 0) not in (0, receipt.store_id)
+            if not is_restarted or self._timeline.now_ns <= batch.deadline_ns:
+                batch.holders.add(relay)
         elif (probe := self._probe) is not None and receipt.sequence == probe.sequence and relay not in probe.holders:
             probe.holders.add(relay)
             if len(probe.holders) == count_majority(len(self._relays)):
@@ -182,6 +193,7 @@ class HeraldCopier:
         # A relay does not write a repeat again.
         settled_numbers = {} if is_repeat else self._take_settled_numbers()
         message = HeraldBatch(self._incarnation, settled_numbers, batch.sequence, *times_ns, batch.copies)
+        message.store_ids = list(batch.store_ids.values())
         self._send_to_relays(message, [relay for relay in self._relays if relay not in batch.holders])
 
     def _release_batch(self, batch: _Batch) -> None:

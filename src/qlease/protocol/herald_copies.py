@@ -7,6 +7,7 @@ A worker's incarnation numbers its heralds for each shard, from `FIRST_HERALD_NU
 whichever way it arrives. Sets of numbers are stored as `ranges` describes.
 """
 
+import zlib
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from typing import Final
@@ -50,12 +51,17 @@ class HeraldCopy(msgspec.Struct, array_like=True, gc=False):
     def first_birth_us(self) -> int:
         return read_herald(ROW.unpack_from(self.rows)).birth_us
 
+    @property
+    def max_log_time_us(self) -> int:
+        return self.last_birth_us + self.offset_us + self.max_lag_us
+
 
 class HeraldBatch(msgspec.Struct, array_like=True):
     """From a controller to its relays. A relay stores `copies` only before network time `deadline_ns`.
 
     Unless `sequence` is 0, it answers with a `HeraldReceipt`. The copies are overdue after `timeout_ns`.
     `settled_numbers` has, by shard, those of `incarnation` that are listed or cancelled.
+    From protocol version 10 on, `store_ids` has each relay's `HeraldReceipt.store_id` as of the first transmission.
     """
 
     incarnation: int
@@ -64,11 +70,15 @@ class HeraldBatch(msgspec.Struct, array_like=True):
     deadline_ns: int = 0
     timeout_ns: int = 0
     copies: list[HeraldCopy] = []
+    store_ids: list[int] = []
 
 
 class HeraldReceipt(msgspec.Struct, array_like=True):
+    """`store_id` differs for each process of a relay. It is 0 for a release before 0.8.0."""
+
     incarnation: int
     sequence: int
+    store_id: int = 0
 
 
 class HeraldQuery(msgspec.Struct, array_like=True):
@@ -77,6 +87,7 @@ class HeraldQuery(msgspec.Struct, array_like=True):
     By incarnation, `known_numbers` has those to omit, and `settled_numbers` those that no later leader needs either.
     The holder pushes none of those incarnations' copies for `push_delay_ns`.
     From protocol version 10 on, it answers for `confirmed_incarnation` with a `HeraldConfirmation` of `term`.
+    With a `sealed_us`, it also confirms each other incarnation for which it has a `HeraldCoverage`.
     """
 
     shard: int
@@ -86,6 +97,18 @@ class HeraldQuery(msgspec.Struct, array_like=True):
     push_delay_ns: int = PUSH_INTERVAL_NS
     confirmed_incarnation: int = 0
     term: LeaderTerm | None = None
+    sealed_us: int = 0
+
+
+class HeraldCoverage(msgspec.Struct, array_like=True):
+    """No earlier process of this relay, which is one of `relay_count`, was sent a herald from `first_number` on.
+
+    Its copies of those are therefore complete whatever its disk has lost. It stores no more from before `sealed_us`.
+    """
+
+    first_number: int
+    relay_count: int
+    sealed_us: int = 0
 
 
 class HeraldConfirmation(msgspec.Struct, array_like=True):
@@ -95,6 +118,13 @@ class HeraldConfirmation(msgspec.Struct, array_like=True):
     term: LeaderTerm | None
     incarnation: int
     before_us: int
+    coverage: HeraldCoverage | None = None
+
+    def excludes_copy(self, copy: HeraldCopy) -> bool:
+        """Return whether the holder never acknowledges `copy`, given that it was neither sent nor known."""
+        if (coverage := self.coverage) is None or copy.first_number < coverage.first_number:
+            return False
+        return copy.max_log_time_us < min(self.before_us, coverage.sealed_us)
 
 
 class HeraldResponse(msgspec.Struct, array_like=True):
@@ -182,6 +212,8 @@ class HeraldStore:
         self._list_receivers = list_receivers
         self._read_network_time = read_network_time
         self._copies: dict[tuple[int, int], _Copies] = {}
+        self._coverages: dict[tuple[int, int], HeraldCoverage] = {}
+        self._store_id = zlib.crc32(f"{environment.name} {environment.read_clock()}".encode()) or 1
         self._check_ns = 0
 
     def handle_message(self, sender: str, payload: bytes) -> None:
@@ -189,7 +221,8 @@ class HeraldStore:
         send = self._environment.send
         if payload[0] == Kind.HERALD_COPIES:
             batch = decode_batch(payload)
-            if not batch.copies or self._read_network_time() < batch.deadline_ns:
+            if not batch.copies or (self._read_network_time() < batch.deadline_ns and not self._is_sealed(batch)):
+                self._record_coverage(batch)
                 self.add_copies(batch.copies, batch.timeout_ns)
                 self.store_batch(sender, batch, payload)
             for shard, numbers in batch.settled_numbers.items():
@@ -205,7 +238,7 @@ class HeraldStore:
     def store_batch(self, sender: str, batch: HeraldBatch, payload: bytes) -> None:
         """Send the receipt for `batch`, whose copies are in memory. `payload` encodes it."""
         if batch.sequence:
-            receipt = HeraldReceipt(batch.incarnation, batch.sequence)
+            receipt = HeraldReceipt(batch.incarnation, batch.sequence, self._store_id)
             self._environment.send(sender, encode_payload(Kind.HERALD_RECEIPT, receipt))
 
     def has_copy(self, shard: int, incarnation: int, first_number: int) -> bool:
@@ -237,11 +270,12 @@ class HeraldStore:
                 missing = [copy for _, (copy, _) in sorted(stored.items.items()) if _is_missing(copy, known_numbers)]
             past = (copy for copy in missing if copy.last_birth_us + copy.offset_us <= query.before_us)
             response = HeraldResponse(self._environment.name, False, _take_copies(past, MAX_RESPONSE_BYTES))
-            if incarnation == query.confirmed_incarnation:
+            coverage = self._seal_copies(query, incarnation)
+            if coverage or incarnation == query.confirmed_incarnation:
                 taken_numbers = {copy.first_number for copy in response.copies}
                 omitted = (copy for copy in missing if copy.first_number not in taken_numbers)
                 before_us = min([query.before_us, *(copy.first_birth_us + copy.offset_us for copy in omitted)])
-                response.confirmation = HeraldConfirmation(query.shard, query.term, incarnation, before_us)
+                response.confirmation = HeraldConfirmation(query.shard, query.term, incarnation, before_us, coverage)
             if response.copies or response.confirmation:
                 responses.append(response)
         return responses
@@ -256,6 +290,23 @@ class HeraldStore:
                 if now_ns >= stored.push_ns:
                     self._push_copies(shard, stored, now_ns)
         return self._check_ns
+
+    def _record_coverage(self, batch: HeraldBatch) -> None:
+        """A batch that names this store was created after its start, and so was every later one."""
+        if self._store_id in batch.store_ids:
+            for copy in batch.copies:
+                if (key := (copy.shard, copy.incarnation)) not in self._coverages:
+                    self._coverages[key] = HeraldCoverage(copy.first_number, len(batch.store_ids))
+
+    def _seal_copies(self, query: HeraldQuery, incarnation: int) -> HeraldCoverage | None:
+        if not query.sealed_us or (coverage := self._coverages.get((query.shard, incarnation))) is None:
+            return None
+        coverage.sealed_us = max(coverage.sealed_us, query.sealed_us)
+        return msgspec.structs.replace(coverage, sealed_us=query.sealed_us)
+
+    def _is_sealed(self, batch: HeraldBatch) -> bool:
+        coverages = ((copy, self._coverages.get((copy.shard, copy.incarnation))) for copy in batch.copies)
+        return any(item and item.sealed_us and copy.max_log_time_us < item.sealed_us for copy, item in coverages)
 
     def _push_copies(self, shard: int, stored: _Copies, now_ns: int) -> None:
         """No answer may come back, so the pushes cycle through the copies."""

@@ -5,6 +5,7 @@ each relay would slow that leader further, so it takes them from those reports i
 
 Once a majority of the relays has answered, the shard has every herald up to the query, and the controller's lag ends
 only the runs with an overdue pair. The same answers close the runs of a finished program whose worker never reports.
+They also prove which unknown copies were never on a majority. No processor saw those, so they are never listed late.
 """
 
 from collections import Counter, defaultdict
@@ -14,6 +15,7 @@ from typing import Final
 
 import numpy as np
 
+from qlease.ledger.finality import compute_timeouts
 from qlease.ledger.leader.report_queue import ReportQueue
 from qlease.ledger.state.commands import CloseRuns, ConfirmHeralds, ListHeralds, encode_command
 from qlease.ledger.state.machine import LedgerState
@@ -114,6 +116,8 @@ class HeraldRecovery:
         self._extracted_us = Counter[int]()
         # By incarnation that a finished program waits for, each holder's latest `HeraldConfirmation.before_us`.
         self._closing_confirmations: dict[int, Counter[str]] = {}
+        # By incarnation and holder, the latest confirmation that has a coverage.
+        self._covering_confirmations: dict[int, dict[str, HeraldConfirmation]] = {}
 
     def record_report(self, worker: int, payload: bytes, now_us: int) -> None:
         """Note how far the heralds of `worker` are complete with this report, which the leader has queued."""
@@ -234,6 +238,8 @@ class HeraldRecovery:
                 record.incarnation or next(reversed(record.sequences), 0),
                 self._term,
             )
+            # A controller's deadline for storing a copy is at most this timeout after the birth.
+            query.sealed_us = max(now_us - compute_timeouts(state.testbed, state.layout.settings).sweep_ns // 1000, 0)
         schedule, direct_holders = self._schedules.get(worker), set[str]()
         if query.term is not None and schedule is not None and state.layout.shard_count >= _MIN_CONNECTED_SHARD_COUNT:
             # A detour may need a new connection, so it goes only to a relay that has not confirmed the last query.
@@ -281,7 +287,8 @@ class HeraldRecovery:
             worker, incarnation = record.workers.get(first.worker), first.incarnation
             settled = [] if worker is None else list(worker.listed_heralds.get(incarnation, ()))
             for copy in response.copies:
-                if worker is None or incarnation not in worker.sequences or not copy.seen.is_continued_by(self._term):
+                is_obsolete = worker is None or incarnation not in worker.sequences
+                if is_obsolete or not copy.seen.is_continued_by(self._term) or self._is_unreleased(copy):
                     add_range(settled, copy.first_number, copy.next_number)
             known_numbers, before_us = self._merge_numbers(first.worker, incarnation), record.time_us - self._sweep_us
             query = HeraldQuery(first.shard, before_us, {incarnation: known_numbers}, {incarnation: settled})
@@ -304,6 +311,10 @@ class HeraldRecovery:
         if confirmation.term != self._term:
             return
         self._answered_us[holder] = max(self._answered_us[holder], confirmation.before_us)
+        if confirmation.coverage is not None:
+            latest = self._covering_confirmations.setdefault(confirmation.incarnation, {})
+            if confirmation.before_us >= latest.get(holder, confirmation).before_us:
+                latest[holder] = confirmation
         if (confirmed_us := self._closing_confirmations.get(confirmation.incarnation)) is not None:
             confirmed_us[holder] = max(confirmed_us[holder], confirmation.before_us)
         for worker, schedule in self._schedules.items():
@@ -313,6 +324,19 @@ class HeraldRecovery:
                 if before_us > schedule.proposed_us:
                     schedule.proposed_us = before_us
                     self._replica.propose(encode_command(ConfirmHeralds(worker, schedule.incarnation, before_us)))
+
+    def _is_unreleased(self, copy: HeraldCopy) -> bool:
+        """Return whether a majority of the relays has proved that it never stores `copy`."""
+        confirmations = self._covering_confirmations.get(copy.incarnation, {}).values()
+        relay_counts = [
+            item.coverage.relay_count for item in confirmations if item.coverage and item.excludes_copy(copy)
+        ]
+        if not relay_counts or len(relay_counts) < count_majority(max(relay_counts)):
+            return False
+        ranges = list_missing_ranges(
+            self._merge_numbers(copy.worker, copy.incarnation), copy.first_number, copy.next_number
+        )
+        return list(ranges) == [(copy.first_number, copy.next_number)]
 
     def _compute_majority_us(self, worker: int, confirmed_us: Counter[str]) -> int:
         """Return the latest time that a majority of each group of `worker`'s relays has reached in `confirmed_us`."""
@@ -328,7 +352,7 @@ class HeraldRecovery:
         for copy in (copy for copy in copies if copy.last_birth_us + copy.offset_us < now_us):
             ranges = list_missing_ranges(known_numbers, copy.first_number, copy.next_number)
             # After a loss of entries, the run numbers of an obsolete incarnation belong to other runs.
-            if ranges and copy.seen.is_continued_by(self._term):
+            if ranges and copy.seen.is_continued_by(self._term) and not self._is_unreleased(copy):
                 command.herald_ranges += ranges
                 tables.append(take_new_rows(known_numbers, copy.first_number, copy.rows))
                 metadata.append((len(tables[-1]) // REPORT_ROW.itemsize, copy.offset_us, copy.max_lag_us))
