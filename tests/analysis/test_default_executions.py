@@ -506,10 +506,11 @@ def test_circuit_whose_counts_are_uniform_gets_few_executions():
     [
         ({"pair_lifetime_ms": 30}, "sequential", Settings()),
         ({"pair_lifetime_ms": 27}, "parallel", Settings()),
+        ({"swap_success_probability": 0.5}, "parallel", Settings()),
         ({"swap_success_probability": 0.5, "success_probability": 1, "link_delay_us": 1000}, "parallel", Settings()),
         ({"swap_success_probability": 0.5}, "parallel", Settings(claim_protocol="try-release")),
     ],
-    ids=["sequential", "short window", "failed swaps", "backoffs"],
+    ids=["sequential", "short window", "failed swaps", "failed swaps of certain links", "backoffs"],
 )
 def test_executions_cover_the_scatter_of_repeated_attempts(keys, swapping, settings):
     """Each qubit's phase flips at 1 / (2 T2), so the errors of one wait have a mean of its duration over T2."""

@@ -2,7 +2,6 @@ import msgspec
 import pytest
 
 from qlease.ledger.leader import leasing
-from qlease.ledger.leader.plan_pieces import has_capacity
 from qlease.model.time_units import SECOND
 from qlease.protocol.node import Kind
 from qlease.protocol.reports import Grant
@@ -45,8 +44,8 @@ def test_rollback_of_many_runs_sends_each_piece_at_most_once_and_only_to_a_new_p
         cluster.simulator.pause_node("worker-1", SECOND)
     assert cluster.run_until_done()
     assert all(job.status.state == "completed" and job.status.rollback_count for job in jobs)
-    assert any(batches) == is_restarted
-    for batch in filter(None, batches):
-        assert has_capacity(item for item in batch if item.digest != batch[-1].digest)
+    # A program's pieces have 87 kB, or 20 kB compressed, and so cost 167 kB. The seventh fills a grant's 1 MiB.
+    program_counts = [len({item.digest for item in batch}) for batch in batches]
+    assert (max(program_counts), sum(program_counts)) == ((7, 10) if is_restarted else (0, 0))
     keys = [(item.digest, item.section) for batch in batches for item in batch]
     assert len(keys) == len(set(keys))

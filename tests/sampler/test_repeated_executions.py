@@ -59,8 +59,17 @@ def build_chains(gate_count, partition=(1, 2) * 4, **fields):
     return Submission(source, partition, pinned=True, seed=1, **{"executions": 1, "shots": 64} | fields)
 
 
-@pytest.mark.parametrize("execution_count", [1, 3])
-@pytest.mark.parametrize("fault", ["worker restart", "controller restart", "suspension"])
+TIE_FAILURE = expect_failure("the order of simultaneous events follows a run's start time", "[1].executed_times_ns ==")
+
+
+@pytest.mark.parametrize(
+    ("fault", "execution_count"),
+    [
+        *((fault, count) for fault in ("worker restart", "suspension") for count in (1, 3)),
+        ("controller restart", 1),
+        pytest.param("controller restart", 3, marks=TIE_FAILURE),
+    ],
+)
 def test_fault_changes_no_random_wait_of_crossing_routes(sampling_jobs, fault, execution_count):
     submission = build_chains(60 // execution_count, CROSSING_ROUTES, executions=execution_count)
     expected = run_program(start_cluster(), submission)
@@ -69,7 +78,7 @@ def test_fault_changes_no_random_wait_of_crossing_routes(sampling_jobs, fault, e
     assert actual.repeated_executions == (ExecutionRepeat(0, execution_count, execution_count),)
     assert (actual.executions, actual.point_executions) == (2 * execution_count, execution_count)
     assert actual.acknowledged_operation_count == actual.operation_count == 2 * expected.operation_count
-    # The order of simultaneous events follows a run's start time, also without a fault, and may exchange two pairs.
+    # These bounds also hold for the expected failure, in which two pairs are exchanged.
     differences_ns = np.subtract(*map(get_times_ns, sampling_jobs))
     assert np.abs(differences_ns).max() < 2 * MILLISECOND and np.mean(differences_ns == 0) > 0.95
     products = np.ones(actual.executions)
@@ -77,6 +86,8 @@ def test_fault_changes_no_random_wait_of_crossing_routes(sampling_jobs, fault, e
         products[result.execution] *= result.fidelity or 1
     assert actual.estimated_fidelity == pytest.approx(products[execution_count:].mean(), rel=1e-6)
     assert_no_violation(auditor.audit_after_recovery())
+    assert sampling_jobs[1].executed_times_ns == sampling_jobs[0].executed_times_ns
+    assert (actual.counts, actual.estimated_fidelity) == (expected.counts, expected.estimated_fidelity)
 
 
 def test_each_point_keeps_its_waits_although_faults_hit_the_long_ones(sampling_jobs):

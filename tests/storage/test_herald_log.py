@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from qlease.protocol.herald_copies import HeraldBatch, HeraldCopy, decode_receipt, encode_batch
+from qlease.protocol.herald_copies import HeraldBatch, HeraldCopy, HeraldQuery, decode_receipt, encode_batch
 from qlease.protocol.report_codec import ROW
 from qlease.protocol.reports import SeenHistory
 from qlease.storage import herald_log
@@ -27,9 +27,9 @@ class Holder:
     def _record_receipt(self, _, payload):
         self.receipts.append(decode_receipt(payload).sequence)
 
-    def receive_batch(self, number, settled_numbers=()):
+    def receive_batch(self, number, settled_numbers=(), store_ids=()):
         copy = HeraldCopy(0, INCARNATION, 0, SeenHistory(), 0, 0, 0, number, Random(number).randbytes(ROW.size))
-        batch = HeraldBatch(INCARNATION, {0: list(settled_numbers)}, number, 1, 1, [copy])
+        batch = HeraldBatch(INCARNATION, {0: list(settled_numbers)}, number, 1, 1, [copy], list(store_ids))
         self.store.handle_message("worker-0", encode_batch(batch))
         self.store.advance()
 
@@ -96,6 +96,17 @@ def test_full_disk_sends_no_receipt_and_bounds_the_waiting_batches(monkeypatch):
     while holder.jobs:
         holder.finish_write()
     assert Holder(disk).list_numbers() == holder.receipts and 2 < len(holder.receipts) < 20
+
+
+def test_store_covers_the_batches_created_after_its_start_and_refuses_sealed_copies():
+    holder, query = Holder(MemoryDisk()), HeraldQuery(0, 9, {INCARNATION: [1, 9]}, {}, sealed_us=5)
+    holder.receive_batch(1, store_ids=[1, 2, 3])
+    assert holder.store.answer_query(query) == []
+    holder.receive_batch(2, store_ids=[1, holder.store._store_id, 3])
+    (response,) = holder.store.answer_query(query)
+    assert (response.confirmation.coverage.first_number, response.confirmation.coverage.relay_count) == (2, 3)
+    holder.receive_batch(3)
+    assert holder.list_numbers() == [1, 2]
 
 
 def test_damaged_segment_is_read_up_to_the_damage():

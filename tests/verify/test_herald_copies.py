@@ -12,7 +12,7 @@ from qlease.devices.region.control import Controller
 from qlease.ledger.leader.herald_recovery import HeraldRecovery
 from qlease.ledger.service import LedgerService
 from qlease.model.time_units import MILLISECOND, SECOND
-from qlease.protocol.herald_copies import HeraldQuery, HeraldStore, decode_batch
+from qlease.protocol.herald_copies import HeraldQuery, HeraldReceipt, HeraldStore, decode_batch
 from qlease.protocol.layout import get_coordinator
 from qlease.protocol.node import Kind
 from qlease.protocol.relay_choice import list_candidates
@@ -298,6 +298,21 @@ def test_herald_is_listed_although_a_majority_lacks_it_after_the_loss_of_a_disk(
         end_fault()
     simulator.run_for(SECOND)
     assert expected_ids <= {pair.id for pair in cluster.read_pairs(job)}
+
+
+def test_late_receipt_of_a_restarted_relay_releases_no_batch():
+    """The relay's earlier process may have told the leader that it never stores those copies."""
+    cluster, _, _ = start_program()
+    copier, relays = cluster.simulator.get_node(WORKER)._controller.copier, list_candidates(cluster.layout, 0)
+    cluster.simulator.interceptor = lambda _, __, payload: None if payload[0] == Kind.HERALD_RECEIPT else payload
+    cluster.simulator.run_for(50 * MILLISECOND)
+    batch = copier._batches[0]
+    batch.holders.clear()
+    copier.handle_receipt(relays[0], HeraldReceipt(copier._incarnation, batch.sequence, 1))
+    copier._timeline.now_ns = batch.deadline_ns + 1
+    copier.handle_receipt(relays[1], HeraldReceipt(copier._incarnation, batch.sequence, 2))
+    copier.handle_receipt(relays[2], HeraldReceipt(copier._incarnation, batch.sequence, batch.store_ids[relays[2]]))
+    assert batch.holders == {relays[0], relays[2]}
 
 
 def test_copy_that_arrives_after_its_cancellation_is_not_listed():
