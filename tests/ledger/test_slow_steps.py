@@ -144,7 +144,7 @@ def test_open_window_does_not_limit_a_program_with_a_deadline(monkeypatch):
 
 
 def test_failed_controller_of_many_shards_needs_no_new_connection_to_a_relay(monkeypatch):
-    cluster, paths = create_cluster(monkeypatch, shard_count=8), set()
+    cluster, paths = create_cluster(monkeypatch, shard_count=16), set()
     auditor = SimulatedAuditor(cluster)
 
     def record_path(source, destination, payload):

@@ -59,7 +59,7 @@ _SCHEDULE_LIFETIME_NS: Final = SECOND
 # The interval between the queries for finished programs that are past their herald deadline.
 _CLOSING_INTERVAL_NS: Final = SECOND
 # With this many shards, a relay would need too long for their TLS handshakes when a controller that they share fails.
-_MIN_CONNECTED_SHARD_COUNT: Final = 8
+_MIN_CONNECTED_SHARD_COUNT: Final = 16
 # Half of the time after which an idle connection closes.
 _CONTACT_INTERVAL_NS: Final = 60 * SECOND
 
@@ -166,10 +166,11 @@ class HeraldRecovery:
             self._close_finished_runs(now_us)
 
     def connect_to_next_holder(self, now_us: int) -> None:
-        """Send an empty query to one relay that has had none for long, so that a connection to it stays open."""
-        if self._state.layout.shard_count < _MIN_CONNECTED_SHARD_COUNT:
+        """Keep a connection open to each relay of the controller that all shards share, with an empty query."""
+        layout = self._state.layout
+        if layout.shard_count < _MIN_CONNECTED_SHARD_COUNT or layout.controller is None:
             return
-        groups = (group for worker in sorted(self._list_controllers()) for group in self._list_holder_groups(worker))
+        groups = self._list_holder_groups(layout.controller)
         for holder in (name for group in groups for name in group if name != self._environment.name):
             if now_us - self._contacted_us[holder] > _CONTACT_INTERVAL_NS // 1000:
                 self._contacted_us[holder] = now_us
