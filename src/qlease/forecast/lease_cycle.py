@@ -42,8 +42,5 @@ def build_lease_cycle(testbed: Testbed, settings: Settings, processors: Iterable
     round_trip_ns = 2 * max(testbed.processors[index].one_way_delay_ns for index in processors)
     devices = Pacing(testbed, settings)
     lookahead_ns = max(devices.lookahead_ns - devices.lead_ns - devices.tick_ns // 2, 0)
-    if settings.is_pooling:
-        # Spare pairs are born all the time. So each report waits for a later herald, and the shard holds it.
-        return LeaseCycle(pacing.report_interval_ns, round_trip_ns + pacing.hold_ns / 2 + commit_ns, lookahead_ns, 0)
     delay_ns = max(round_trip_ns + commit_ns, pacing.hold_ns)
     return LeaseCycle(pacing.report_interval_ns, delay_ns, lookahead_ns, devices.lead_ns + round_trip_ns // 2)
