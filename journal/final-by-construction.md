@@ -54,7 +54,7 @@ P3 lets a final state be shown only once a majority has synced it. Let a pair be
 
 In all three the log still determines the state: the first entry after L expires the pair. Only its `finalized_at` is late.
 
-A saturated leader is not covered by this argument, because a lower load would keep its commits timely. That is [open](bugs/saturated-shard-late-pairs.md).
+A saturated leader is not covered by this argument, because a lower load would keep its commits timely. That is [partly fixed](saturated-leaders.md).
 
 ## Stall detectors
 

@@ -31,7 +31,7 @@ Each such step outlasted the election timeout, and the successor repeated it. A 
 
 The leader's first two steps after the slowdown take 0.77 s, and are joins that were sized for its former speed. A revocation then needs three more. That is the case of [no timely majority](../final-by-construction.md#what-no-protocol-can-keep).
 
-A steady saturation is different. On 400 hosts, the leader's host had at most 12% of idle time at 17 of 18 takeovers for slow commits, and steps took 150 to 300 ms. The congestion window reacts only to a backlog of reports,
-and most of a leader's time is a cost per frame and per run. Lowering the limit on runs whenever a commit exceeds its 175 ms might do. I did not build it, because I could not test it on real hosts.
+A steady saturation is different, and [has its own entry](../saturated-leaders.md). With those changes the script still had 26,495 late pairs, up to 3.1 s after their expiry.
+With most of those changes, a slowdown to a quarter instead of 13% had none in two runs before the leader's failure, and 5,752 and 11,592 after it.
 
 Tests: `test_pairs_are_final_in_time_if_every_step_of_every_replica_is_slow` is an expected failure. The changes have `test_sweep_stores_no_more_pages_of_revoked_runs_than_its_limit` and two tests in `tests/verify/test_revocation.py`.

@@ -9,8 +9,10 @@ from msgspec.structs import replace
 
 from qlease.compiler.pipeline import compile_submission
 from qlease.model.errors import ProgramRefusedError
-from qlease.model.program import Submission
+from qlease.model.program import RunOptions, Submission
+from qlease.model.purification import extract_pair_noise
 from qlease.model.settings import Settings
+from qlease.model.swapping import choose_swapping
 from qlease.model.testbed import LinkOverride, ProgramNoise, Testbed
 from qlease.scheduler.performance.network import Network
 from qlease.scheduler.performance.route_model import RouteModel
@@ -19,6 +21,7 @@ from qlease.scheduler.placement.planner import plan_on_idle_network
 from qlease.verify.simulation.audit import SimulatedAuditor
 from tests.analysis.estimate_grid import estimate_program
 from tests.devices.harness import assert_testbed_is_idle
+from tests.expected_failures import expect_failure
 from tests.purification.harness import (
     STABLE_NOISE,
     build_line,
@@ -159,3 +162,12 @@ def test_route_that_barely_reaches_the_minimum_gives_way_to_better_links():
     cluster = start_cluster(replace(build_line(4, initial_fidelity=1), links=links, link_overrides=overrides))
     job = run_submission(cluster, build_submission((0, 2), 1, 5, min_pair_fidelity=0.9895, purification_rounds=0))
     assert {result.route for result in cluster.read_results(job)} == {(0, 3, 4, 2)}
+
+
+@expect_failure("every route is judged with the backbone's half of the slots", "round_counts[0]")
+def test_regions_do_not_change_the_round_count_of_a_route_inside_one():
+    testbed, options = Testbed(build_line(8)), RunOptions(min_pair_fidelity=0.97)
+    swapping = choose_swapping(testbed, Settings(), options, extract_pair_noise(testbed))
+    models = (RouteModel(testbed, Settings(), processor_regions=regions) for regions in ((), (0,) * 7 + (1,) * 2))
+    round_counts = [model.get_profile((0, 1, 2, 3), swapping).round_count for model in models]
+    assert round_counts[0] == round_counts[1]
