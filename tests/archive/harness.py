@@ -189,7 +189,7 @@ def run_from_disks(cluster, disks, duration_s=2 * SWEEP_DELAY_S, directory_id=""
         cluster.crash_node(name)
     cluster.disks |= disks
     cluster.object_store.directory_id = directory_id
-    cluster.object_store.directory_time_us = (copy_time_us or read_wall_time_us(cluster)) if directory_id else 0
+    cluster.object_store.directory_time_us = copy_time_us or (read_wall_time_us(cluster) if directory_id else 0)
     for name in names:
         cluster.start_node(name)
     assert cluster.wait_until_ready()

@@ -12,6 +12,7 @@ from qlease.model.errors import ArchiveDamagedError, UnavailableError
 from qlease.model.program import ProgramStatus
 from qlease.model.time_units import SECOND
 from qlease.protocol import ledger_api as api
+from qlease.verify.simulation.object_store import _StoreClient
 from tests.archive import harness
 from tests.archive.harness import (
     archive_programs,
@@ -553,3 +554,69 @@ def test_clone_that_has_not_read_its_store_leaves_no_marker_of_the_original(clus
         delete_program(cluster, job)
     run_from_disks(cluster, backup, 2)
     assert harness.list_ids(cluster) == [job.id]
+
+
+def run_deployment(cluster, disks, duration_s):
+    """Start hosts that have no `location.json`, as after an upgrade from 0.7.0 or with new disks."""
+    run_from_disks(cluster, disks, duration_s, copy_time_us=harness.read_wall_time_us(cluster))
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_deletion_in_an_upgraded_copy_of_a_deployment_does_not_reach_the_upgraded_original(cluster, is_restored):
+    (job,), original = convert_to_release_0_7(cluster, ["researcher"])
+    if is_restored:
+        original = harness.back_up_shard(cluster)
+    run_deployment(cluster, {name: disk.clone() for name, disk in original.items()}, 2)
+    delete_program(cluster, job)
+    run_deployment(cluster, original, 2)
+    harness.take_over(cluster)
+    cluster.simulator.run_for(5 * SECOND)
+    assert harness.list_ids(cluster) == [job.id] and is_in_store(cluster, job)
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_deletion_holds_through_a_backup_of_a_deployment_whose_leader_has_a_newer_disk(cluster, is_upgraded):
+    if not is_upgraded:
+        run_deployment(cluster, copy_disks(cluster), 2)
+    deleted, kept = close_programs(cluster, ["researcher"] * 2)
+    if is_upgraded:
+        run_deployment(cluster, copy_disks(cluster), 2)
+    backup = harness.back_up_shard(cluster)
+    run_deployment(cluster, copy_disks(cluster), 2)
+    archive_programs(cluster)
+    delete_program(cluster, deleted)
+    run_deployment(cluster, backup, 5)
+    assert harness.list_ids(cluster) == [kept.id]
+
+
+@pytest.mark.parametrize(
+    "has_taken_over",
+    [True, pytest.param(False, marks=expect_failure("an upgraded original equals an upgraded copy", "list_ids"))],
+)
+def test_deletion_in_an_upgraded_deployment_holds_through_a_backup_of_release_0_7(cluster, has_taken_over):
+    (job,), disks = convert_to_release_0_7(cluster, ["researcher"])
+    backup = harness.back_up_shard(cluster)
+    run_deployment(cluster, disks, 2)
+    delete_program(cluster, job)
+    if has_taken_over:
+        harness.take_over(cluster)
+    run_deployment(cluster, backup, 2)
+    assert harness.list_ids(cluster) == []
+
+
+@pytest.mark.parametrize("is_alias", [False, True])
+def test_second_url_of_a_store_does_not_make_a_clone(cluster, is_alias):
+    (job,), store, url = archive_new_programs(cluster, ["researcher"]), cluster.object_store, harness.URL + "2"
+    instance_ids = get_leader(cluster).archive.reader.rows.find_lineage().instance_ids
+    if not is_alias:
+        store.objects |= {name.replace(harness.URL, url): content for name, content in store.objects.items()}
+    with mock.patch(
+        f"{_StoreClient.__module__}._StoreClient",
+        lambda store, name, given_url: _StoreClient(store, name, harness.URL if is_alias else given_url),
+    ):
+        harness.set_archive(cluster, url)
+        cluster.simulator.run_for(round((archiver.HEARTBEAT_INTERVAL_S + 3) * SECOND))
+        delete_program(cluster, job)
+        cluster.simulator.run_for(5 * SECOND)
+    assert get_leader(cluster).archive.reader.rows.find_lineage().instance_ids == instance_ids
+    assert harness.get_status(cluster).unerased_count == 0

@@ -116,8 +116,9 @@ class Archiver:
         )
 
     async def _run_jobs(self) -> None:
-        if self._ownership.instance.is_restored:
+        if (instance := self._ownership.instance).is_restored or instance.has_own_directory_time:
             # Only the founder can be found without a row, so a backup must name any other instance.
+            # A later leader with a replaced disk could not tell that its instance is the founder.
             await self._ownership.register_instance()
         while not (self._state.record.archive_policy.url or self._state.record.archive_revision):
             await self._runner.sleep(SECOND)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from qlease.ledger.archive import bundles, periods, registry
 from qlease.ledger.archive.bundles import Bundle
 from qlease.ledger.archive.periods import Lineage, Origin, PeriodRows
-from qlease.ledger.archive.registry import Claim, Heartbeat, Instance, Registry, get_creator
+from qlease.ledger.archive.registry import Claim, Heartbeat, Instance, Registry, build_heartbeat_key, get_creator
 from qlease.ledger.archive.uploads import StoreAccess
 from qlease.ledger.state.commands import UpdateArchive, encode_command
 from qlease.ledger.state.machine import LedgerState
@@ -27,7 +27,7 @@ T = TypeVar("T")
 class Ownership:
     """`lineage` includes every change that this term has proposed, so its tasks may change it concurrently.
 
-    `begin_copy` returns a new instance, for a log that the store has shown to be a clone.
+    `begin_copy` returns a new instance, for a log that may share its present one with another log.
     """
 
     def __init__(
@@ -64,7 +64,7 @@ class Ownership:
 
     def is_clone(self, url: str, found: Registry) -> bool:
         """Return whether another log has stored a heartbeat of this instance. Any thread may call this."""
-        return found.has_unknown_heartbeat(self.instance.id, self.lineage.get_heartbeat(url))
+        return found.has_unknown_heartbeat(build_heartbeat_key(self.instance.id, url), self.lineage.get_heartbeat(url))
 
     def change_lineage(self, **fields: object) -> UpdateArchive:
         """Return the command that stores `fields`. The caller must propose it in this step."""
@@ -73,6 +73,9 @@ class Ownership:
 
     async def register_instance(self) -> None:
         """A new instance recounts every period, because another one may have deleted programs since the copy."""
+        if not (self.lineage.instance_ids or self.lineage.founder_id or self.instance.copy_time_us):
+            # All copies of a deployment without `location.json` derive one ID, and would apply each other's deletions.
+            self.instance = self._begin_copy()
         if self.lineage.instance_ids[-1:] != [self.instance.id]:
             earlier_ids = [item for item in self.lineage.instance_ids if item != self.instance.id]
             previous_id = earlier_ids[-1] if earlier_ids else self.instance.group
@@ -93,11 +96,14 @@ class Ownership:
             # A backup from before the archive names no instance, and finds the founder's deletions by this claim.
             claim_bundles = partial(self._claim_bundles, Origin(url, instance.group), is_forced=False)
             await self._access.call_store(url, claim_bundles)
-        stored, last = found.heartbeats.get(instance.id, []), self.lineage.get_heartbeat(url)
+        key = build_heartbeat_key(instance.id, url)
+        stored, last = found.heartbeats.get(key, []), self.lineage.get_heartbeat(url)
         if last in stored or not last.number:
             last = Heartbeat(last.number + 1, self._access.runner.replica.environment.random.randbytes(8).hex())
         await self._commit_lineage(heartbeats=self.lineage.heartbeats | {url: last})
-        await self._access.call_store(url, lambda store: registry.replace_heartbeats(store, instance, stored, last))
+        await self._access.call_store(
+            url, lambda store: registry.replace_heartbeats(store, instance.cluster_id, key, stored, last)
+        )
 
     async def record_checked_url(self, url: str) -> None:
         """Record that the deletions of earlier instances at `url` are applied."""

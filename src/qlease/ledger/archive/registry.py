@@ -25,7 +25,7 @@ class Instance(NamedTuple):
     """`cluster_id` is equal in all copies of a cluster. If `is_restored`, its history began from another's data.
 
     `directory_time_us` is the Unix time since which its data directory has certainly existed.
-    `copy_time_us` is as in `Lineage`.
+    `copy_time_us` is as in `Lineage`. If `has_own_directory_time`, the other replicas have another `directory_time_us`.
     """
 
     cluster_id: str
@@ -34,6 +34,7 @@ class Instance(NamedTuple):
     is_restored: bool
     directory_time_us: int
     copy_time_us: int = 0
+    has_own_directory_time: bool = False
 
 
 class Claim(NamedTuple):
@@ -49,7 +50,7 @@ class Heartbeat(NamedTuple):
 
 
 class Registry(NamedTuple):
-    """`claims` is keyed by creator, and `heartbeats` by instance."""
+    """`claims` is keyed by creator, and `heartbeats` by `build_heartbeat_key`."""
 
     has_identity: bool
     claims: dict[str, list[Claim]]
@@ -62,13 +63,18 @@ class Registry(NamedTuple):
         """Return the present owner and all earlier ones."""
         return {creator, *(claim.instance_id for claim in self.claims.get(creator, ()))}
 
-    def has_unknown_heartbeat(self, instance_id: str, last: Heartbeat) -> bool:
-        """Return whether `instance_id` has a heartbeat that a log with the heartbeat `last` has not committed."""
-        return any(item != last and item.number >= last.number for item in self.heartbeats.get(instance_id, ()))
+    def has_unknown_heartbeat(self, key: str, last: Heartbeat) -> bool:
+        """Return whether `key` has a heartbeat that a log with the heartbeat `last` has not committed."""
+        return any(item != last and item.number >= last.number for item in self.heartbeats.get(key, ()))
 
 
 def derive_instance_id(group: str, history_id: int, cluster_id: str, directory_id: str) -> str:
     return hashlib.sha256(repr((group, history_id, cluster_id, directory_id)).encode()).hexdigest()[:16]
+
+
+def build_heartbeat_key(instance_id: str, url: str) -> str:
+    """Each URL has its own heartbeats, because two URLs may name one store, or a store and its copy."""
+    return f"{instance_id}-{hashlib.sha256(url.encode()).hexdigest()[:16]}"
 
 
 def build_prefix(group: str, instance_id: str, random_name: str) -> str:
@@ -87,8 +93,8 @@ def read_registry(store: ObjectStore, cluster_id: str) -> Registry:
             creator, number, instance_id = name.removesuffix(_CLAIM_SUFFIX).split(".")
             claims[creator].append(Claim(int(number), instance_id))
         elif name.endswith(_HEARTBEAT_SUFFIX):
-            instance_id, number, nonce = name.removesuffix(_HEARTBEAT_SUFFIX).split(".")
-            heartbeats[instance_id].append(Heartbeat(int(number), nonce))
+            key, number, nonce = name.removesuffix(_HEARTBEAT_SUFFIX).split(".")
+            heartbeats[key].append(Heartbeat(int(number), nonce))
     return Registry(_IDENTITY_NAME in names, dict(claims), dict(heartbeats))
 
 
@@ -107,9 +113,9 @@ def put_claim(store: ObjectStore, cluster_id: str, creator: str, claim: Claim) -
     store.put_object(f"{_get_directory(cluster_id)}/{creator}.{claim.number}.{claim.instance_id}{_CLAIM_SUFFIX}", b"")
 
 
-def replace_heartbeats(store: ObjectStore, instance: Instance, old: list[Heartbeat], new: Heartbeat) -> None:
+def replace_heartbeats(store: ObjectStore, cluster_id: str, key: str, old: list[Heartbeat], new: Heartbeat) -> None:
     def build_name(item: Heartbeat) -> str:
-        return f"{_get_directory(instance.cluster_id)}/{instance.id}.{item.number}.{item.nonce}{_HEARTBEAT_SUFFIX}"
+        return f"{_get_directory(cluster_id)}/{key}.{item.number}.{item.nonce}{_HEARTBEAT_SUFFIX}"
 
     store.put_object(build_name(new), b"")
     for item in old:

@@ -118,7 +118,13 @@ class ArchiveService:
         instance_id = derive_instance_id(group, superblock.history_id, driver.cluster_id, directory_id)
         is_restored = bool(superblock.restored_member_ids or superblock.first_log_index or self._copy_time_us)
         return Instance(
-            driver.cluster_id, group, instance_id, is_restored, driver.directory_time_us, self._copy_time_us
+            driver.cluster_id,
+            group,
+            instance_id,
+            is_restored,
+            driver.directory_time_us,
+            self._copy_time_us,
+            has_own_directory_time=driver.directory_time_us > 0 and not driver.directory_id,
         )
 
     def _open_store(self, url: str) -> ObjectStore:
