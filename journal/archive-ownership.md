@@ -29,6 +29,9 @@ its superblock shows a restore or a forced recovery. A copy of a directory of 0.
 change times after the earliest archived submission, which an original has only after a `chown` or the like. That, too, errs toward keeping data.
 My first rule compared only `nodes` with the last submission, and was [wrong in both directions](bugs/upgrade-confused-copy-and-original.md).
 
+A deployment of 0.7.0 has no such evidence, so its first leader of this release begins an instance with a [unique ID](bugs/upgraded-copy-shared-its-instance.md), and [registers it at once](bugs/replaced-disk-lost-the-founder.md).
+Until its take-over, [a backup of 0.7.0 ignores its deletions](bugs/backup-from-before-the-upgrade-undoes-deletions.md).
+
 ## Fencing without conditional writes
 
 Some S3 servers ignore conditions, so the order of requests does the work. The old owner stores a manifest, and then reads the claims before it commits or deletes. The new owner stores its claim, and then lists the prefix.
