@@ -79,3 +79,18 @@ The last programs were pinned ones. They hardly queued and the backbone had time
 - A failover needs the leader's lag, 325 ms of silence, and about 300 ms for the successor. A saturated leader's lag of 400 ms leaves nothing of the second, and admission takes a second or two to lower it.
 - A host can lose half of its speed within 200 ms. One leader on 400 hosts went from a delay of 12 ms to its replacement in 0.7 s.
 - All shards query the backbone's five relays at once.
+
+## Cost on one machine
+
+These are three alternating runs on 8 cores of a separate, noisy machine, with 5 coordinators, fsync on and `time_scale` 1. The later commit has other fixes too.
+
+| | b052caac | 1674ad03 |
+|---|---|---|
+| `adjacent`, per second | 67,908; 51,370; 62,663 | 73,789; 74,872; 65,728 |
+| `mixed` | 53,353; 47,280; 50,761 | 51,846; 49,590; 49,286 |
+| `pinned` | 9,136; 9,411; 9,317 | 9,147; 8,841; 9,474 |
+| A Bell circuit on an idle cluster, ms | 42; 42; 44 | 64; 75; 62 |
+| Bell circuits per second | 222; 193; 217 | 159; 114; 154 |
+
+The last two rows did not repeat on the development machine: 57 and 58 ms, and 166 and 173 per second, in one run each. With synced writes of 5 ms, the simulator shows 5 ms more from
+[the lead for slow disks](bugs/slow-disks-stopped-programs.md). That does not explain 22 ms.

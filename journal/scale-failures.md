@@ -107,3 +107,7 @@ Each ran once on one core of a busy machine, with seed 1. The clock is virtual, 
 | `queueing-delay` | 99.49% of corrections on time | 100% | Passed |
 
 `hold-and-wait` still [misses its limit on the queue](bugs/idle-testbed-kept-programs-waiting.md) on seeds that pin too many data qubits to one processor.
+
+On real processes with 32 cores, `queueing-delay` passed at a3aa178e: the default had every attempt on time, the bursts 99.962%, and the control 99.87%.
+I stopped `duplicate-consumption`, `failover` and `overload` after 150 s each, so they have no verdict. The first eight kills of `failover` resumed in 145 to 211 ms.
+Its last sample had no goodput, which I take for the effect of that stop.
