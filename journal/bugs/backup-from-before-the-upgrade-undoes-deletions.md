@@ -9,6 +9,6 @@
 **Why it is not fixed.** An upgraded original and an upgraded copy start from the same bytes, and leave the same objects. A rule that applies the first one's markers also [applies a rehearsal's](upgraded-copy-shared-its-instance.md), and then loses programs for good.
 Refusing deletions until the take-over would stop them for as long as an upgrade can be rolled back.
 
-**Workaround.** Run `archive take-over` right after `cluster upgrade`. Its claim covers the earlier deletions too. A backup that is taken once every coordinator runs this release also names the instance.
+**Workaround.** Run `archive take-over` right after `cluster upgrade`. Its claim covers the earlier deletions too. A backup that is taken after that also names the instance.
 
 **Test.** `test_deletion_in_an_upgraded_deployment_holds_through_a_backup_of_release_0_7` in `tests/archive/test_copies.py`, an expected failure without the take-over.

@@ -11,4 +11,4 @@ Once the original was upgraded, it gave 404 for those 4, and its take-over erase
 
 **Test.** `test_deletion_in_an_upgraded_copy_of_a_deployment_does_not_reach_the_upgraded_original` in `tests/archive/test_copies.py`.
 
-**Not covered,** by the code: a copy that is made after a return to 0.7.0 has the registered instance, and is an [exact clone](copy-erased-programs-of-the-original.md#exact-clones) unless its leader's host has a `location.json`.
+A copy that is made after a return to 0.7.0 has the registered instance, and needed [another fix](copy-after-a-rollback-shared-its-instance.md).

@@ -12,6 +12,8 @@ from qlease.model.errors import ArchiveDamagedError, UnavailableError
 from qlease.model.program import ProgramStatus
 from qlease.model.time_units import SECOND
 from qlease.protocol import ledger_api as api
+from qlease.protocol.versions import RELEASE_0_8_VERSION
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.object_store import _StoreClient
 from tests.archive import harness
 from tests.archive.harness import (
@@ -26,6 +28,7 @@ from tests.archive.harness import (
     wait_until,
 )
 from tests.expected_failures import expect_failure
+from tests.verify.harness import build_line_testbed
 
 COPY_KINDS = ["restore", "directory"]
 
@@ -620,3 +623,17 @@ def test_second_url_of_a_store_does_not_make_a_clone(cluster, is_alias):
         cluster.simulator.run_for(5 * SECOND)
     assert get_leader(cluster).archive.reader.rows.find_lineage().instance_ids == instance_ids
     assert harness.get_status(cluster).unerased_count == 0
+
+
+def test_deletion_in_a_copy_made_after_a_rollback_does_not_reach_the_upgraded_original():
+    with harness.use_small_limits():
+        layout = build_layout(build_line_testbed(4), 2, coordinator_count=3, protocol_version=RELEASE_0_8_VERSION - 1)
+        cluster = SimulatedCluster(layout, 0)
+        (job,), disks = convert_to_release_0_7(cluster, ["researcher"])
+        # This run registers an instance, which stays in the log after the rollback.
+        run_deployment(cluster, disks, 2)
+        original = copy_disks(cluster)
+        run_deployment(cluster, copy_disks(cluster), 2)
+        delete_program(cluster, job)
+        run_deployment(cluster, original, 5)
+        assert harness.list_ids(cluster) == [job.id] and is_in_store(cluster, job)

@@ -24,6 +24,7 @@ from qlease.model.program import ProgramStatus
 from qlease.protocol.layout import get_group_name
 from qlease.protocol.ledger_api import Caller
 from qlease.protocol.node import Environment
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.raft.replica import Replica
 from qlease.raft.service import fail_on_error
 from qlease.runtime.rpc.requests import Reply
@@ -100,9 +101,14 @@ class ArchiveService:
     def start_term(self) -> "ArchiveLeader":
         lineage = self.reader.rows.find_lineage() if self._state.record.archive_revision else None
         self._copy_time_us = 0 if lineage is None else lineage.copy_time_us
-        if self.driver.copied_us > self._copy_time_us:
+        copied_us = self.driver.copied_us
+        may_roll_back = self._state.layout.protocol_version < RELEASE_0_8_VERSION
+        if lineage is not None and may_roll_back and not self.driver.directory_id:
+            # A host that only 0.7.0 had run when the instance began had no `location.json` to reveal a copy since then.
+            copied_us = max(copied_us, self.driver.directory_time_us)
+        if copied_us > self._copy_time_us:
             # The other replicas of a copy have started by now, so none of them begins yet another instance.
-            self._copy_time_us = max(self.driver.copied_us, self._replica.environment.read_wall_clock() // 1000)
+            self._copy_time_us = max(copied_us, self._replica.environment.read_wall_clock() // 1000)
         access = StoreAccess(TaskRunner(self._replica), self._open_store, self._submit_job, self.verifier)
         ownership = Ownership(access, self._state, self.reader.rows, self._build_instance(), self._begin_copy)
         return ArchiveLeader(access, self._state, self.reader, self._fetcher, ownership)
