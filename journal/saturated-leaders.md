@@ -92,5 +92,5 @@ These are three alternating runs on 8 cores of a separate, noisy machine, with 5
 | A Bell circuit on an idle cluster, ms | 42; 42; 44 | 64; 75; 62 |
 | Bell circuits per second | 222; 193; 217 | 159; 114; 154 |
 
-The last two rows did not repeat on the development machine: 57 and 58 ms, and 166 and 173 per second, in one run each. With synced writes of 5 ms, the simulator shows 5 ms more from
-[the lead for slow disks](bugs/slow-disks-stopped-programs.md). That does not explain 22 ms.
+The last two rows did not repeat on a quiet machine, with a3aa178e: 45, 49 and 43 ms against 50, 45 and 45 ms, and 209, 189 and 218 per second against 187, 207 and 211.
+With synced writes of 5 ms, the simulator shows 5 ms more from [the lead for slow disks](bugs/slow-disks-stopped-programs.md).
