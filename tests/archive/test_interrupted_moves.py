@@ -14,8 +14,8 @@ from tests.archive.harness import (
     get_leader,
     is_in_store,
     run_from_disks,
-    wait_until,
 )
+from tests.expected_failures import expect_failure
 
 
 def start_move(cluster, suffix=".pack"):
@@ -59,27 +59,40 @@ def test_copy_without_an_archive_keeps_what_the_original_committed(cluster):
     assert harness.read_program(cluster, job) == expected
 
 
-def test_original_reads_and_deletes_after_a_copy_has_overtaken_its_upload(cluster):
+FORKED_ORIGINAL = expect_failure("after an exact clone's heartbeat, the original counts as the copy", "not is_in_store")
+
+
+@pytest.mark.parametrize(
+    ("directory_id", "has_take_over"),
+    [("copy", False), ("", True), pytest.param("", False, marks=FORKED_ORIGINAL)],
+    ids=["copy", "exact clone and take-over", "exact clone"],
+)
+def test_original_reads_and_deletes_after_a_copy_has_overtaken_its_upload(cluster, directory_id, has_take_over):
     deleted, kept = close_programs(cluster, ["researcher"] * 2)
     expected = harness.read_program(cluster, kept)
     start_move(cluster)
     copy, original, objects = copy_disks(cluster), stop_after_commit(cluster), cluster.object_store.objects
     late_manifest = {name: content for name, content in objects.items() if name.endswith(".manifest")}
-    run_from_disks(cluster, copy)
+    run_from_disks(cluster, copy, directory_id=directory_id)
     objects |= late_manifest
     run_from_disks(cluster, original, 0)
     assert harness.read_program(cluster, kept) == expected
     call_shard(cluster, api.DeleteProgram(deleted.id, None))
-    # The exact clone has stored a heartbeat, so the original now counts as the copy.
-    harness.take_over(cluster)
-    wait_until(cluster, lambda: not is_in_store(cluster, deleted))
+    if has_take_over:
+        harness.take_over(cluster)
+    cluster.simulator.wait_until(lambda: not is_in_store(cluster, deleted), harness.TIMEOUT_NS, 100 * MILLISECOND)
+    harness.assert_is_deleted(cluster, deleted)
     assert harness.read_program(cluster, kept) == expected
+    assert not is_in_store(cluster, deleted)
 
 
 @pytest.mark.parametrize("suffix", [".pack", ".manifest"])
 @pytest.mark.parametrize("has_original_committed", [False, True])
-@pytest.mark.parametrize("delay_s", [0, 5])
-def test_deletion_after_a_restore_removes_the_interrupted_upload(cluster, suffix, has_original_committed, delay_s):
+@pytest.mark.parametrize(("delay_s", "is_deleted_first"), [(0, False), (5, False), (0, True)])
+def test_deletion_after_a_restore_removes_the_interrupted_upload(
+    cluster, suffix, has_original_committed, delay_s, is_deleted_first
+):
+    """A restored cluster erases an inherited object only after a take-over, which may also follow the deletion."""
     deleted, kept = close_programs(cluster, ["researcher"] * 2)
     expected = harness.read_program(cluster, kept)
     start_move(cluster, suffix)
@@ -87,8 +100,14 @@ def test_deletion_after_a_restore_removes_the_interrupted_upload(cluster, suffix
     if has_original_committed:
         stop_after_commit(cluster)
     run_from_disks(cluster, backup, delay_s)
-    harness.take_over(cluster)
+    if not is_deleted_first:
+        harness.take_over(cluster)
     call_shard(cluster, api.DeleteProgram(deleted.id, None))
+    if is_deleted_first:
+        cluster.simulator.run_for(2 * SWEEP_DELAY_S * SECOND)
+        harness.assert_is_deleted(cluster, deleted)
+        assert is_in_store(cluster, deleted)
+        harness.take_over(cluster)
     cluster.simulator.run_for(2 * SWEEP_DELAY_S * SECOND)
     assert not is_in_store(cluster, deleted)
     assert harness.list_bundle_objects(cluster) == harness.list_used_objects(cluster)

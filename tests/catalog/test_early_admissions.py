@@ -9,7 +9,7 @@ from qlease.compiler.pipeline import compile_submission
 from qlease.model.errors import OverloadedError
 from qlease.model.program import derive_program_id
 from qlease.model.time_units import MILLISECOND, SECOND
-from qlease.protocol.catalog_api import SCHEDULER_LEASE_S, AdmitProgram, SetDrained, UpdateUser, User
+from qlease.protocol.catalog_api import ADMISSION_LAPSE_S, SCHEDULER_LEASE_S, AdmitProgram, SetDrained, UpdateUser, User
 from qlease.protocol.ledger_api import PlaceProgram
 from qlease.protocol.versions import FIRST_GATED_VERSION
 from qlease.verify.simulated_cluster import SimulatedCluster
@@ -102,8 +102,9 @@ def test_early_programs_count_toward_a_quota_that_commits_before_their_records()
     assert list(cluster.get_state().programs) == ["00", "0a", "0b"]
 
 
-def test_new_quota_counts_a_sampling_program_whose_early_record_is_lost(monkeypatch):
-    """A gateway acknowledges a quota after `wait_for_records`. Without samplers, the program stays unfinished."""
+@pytest.mark.parametrize("is_awaited", [False, True])
+def test_new_quota_counts_a_sampling_program_whose_early_record_is_lost(monkeypatch, is_awaited):
+    """It counts after `wait_for_records`, or after the lapse. Without samplers, the program stays unfinished."""
 
     async def skip_sampling(cluster, shard):
         pass
@@ -117,9 +118,12 @@ def test_new_quota_counts_a_sampling_program_whose_early_record_is_lost(monkeypa
     update_quota(cluster, "limited", len(cluster.jobs))
     cluster.run_for(1.0)
     assert job.id not in cluster.get_state().programs
-    gateway, outcomes = cluster.simulator.get_node(cluster.layout.list_gateways()[0]), []
-    gateway._start_request(gateway._backend.wait_for_records("limited"), outcomes.append)
-    assert cluster.simulator.wait_until(lambda: outcomes, 10 * SECOND) and outcomes == [None]
+    if is_awaited:
+        gateway, outcomes = cluster.simulator.get_node(cluster.layout.list_gateways()[0]), []
+        gateway._start_request(gateway._backend.wait_for_records("limited"), outcomes.append)
+        assert cluster.simulator.wait_until(lambda: outcomes, 10 * SECOND) and outcomes == [None]
+    else:
+        cluster.run_for(ADMISSION_LAPSE_S)
     assert cluster.get_status(job).state == "running"
     with pytest.raises(OverloadedError, match="quota"):
         admit_program(cluster, "0a", user="limited")

@@ -1,12 +1,10 @@
 """An export that is interrupted at any step can be repeated."""
 
-import contextlib
 import errno
 import itertools
 import os
+import shutil
 import sys
-from pathlib import Path
-from unittest import mock
 
 import pytest
 
@@ -28,23 +26,34 @@ def file_system(request, monkeypatch):
         monkeypatch.setattr(output_directory, "_rename_exclusively", lambda *_: False)
 
 
-def add_files_until_interrupt(directory, line_count):
-    """Return whether the call ended within `line_count` lines of the functions that create the user's files."""
-    counter = itertools.count()
+def trace_add_files(directory, on_line):
+    """Call `on_line` before each line of the functions that create the user's files."""
 
     def trace_line(frame, event, argument):
-        if event == "line" and next(counter) == line_count:
-            raise KeyboardInterrupt
-        return trace_line if frame.f_code.co_name in ("add_files", "_create_file") else None
+        if event == "line":
+            on_line()
+        return trace_line if frame.f_code.co_name in ("add_files", "_create_file", "_rename_exclusively") else None
 
     previous_trace = sys.gettrace()
     sys.settrace(trace_line)
     try:
         output_directory.add_files(directory, WRITERS)
-    except KeyboardInterrupt:
-        return False
     finally:
         sys.settrace(previous_trace)
+
+
+def add_files_until_interrupt(directory, line_count):
+    """Return whether the call ended within `line_count` traced lines."""
+    counter = itertools.count()
+
+    def interrupt_at_line():
+        if next(counter) == line_count:
+            raise KeyboardInterrupt
+
+    try:
+        trace_add_files(directory, interrupt_at_line)
+    except KeyboardInterrupt:
+        return False
     return True
 
 
@@ -70,12 +79,14 @@ def test_file_of_a_concurrent_writer_is_kept(tmp_path, monkeypatch, text):
 EMPTY_FILE = expect_error("an empty file reserves the name until the rename", InvalidInputError, "would replace")
 
 
-@pytest.mark.parametrize("file_system", ["exclusive renames", pytest.param("neither", marks=EMPTY_FILE)], indirect=True)
-def test_repetition_completes_the_files_after_a_kill_without_hard_links(tmp_path):
-    # A killed process runs no handler, so nothing is unlinked.
-    with (
-        mock.patch.multiple(Path, replace=mock.Mock(side_effect=SystemExit), unlink=mock.Mock()),
-        contextlib.suppress(SystemExit),
-    ):
-        output_directory.add_files(tmp_path, WRITERS)
-    assert [path.read_text() for path in output_directory.add_files(tmp_path, WRITERS)] == ["first.csv", "second.csv"]
+@pytest.mark.parametrize(
+    "file_system", ["hard links", "exclusive renames", pytest.param("neither", marks=EMPTY_FILE)], indirect=True
+)
+def test_repetition_completes_the_files_after_a_kill_at_any_line(tmp_path):
+    """A killed process runs no handler, so it leaves the directory as it is at that line."""
+    (directory := tmp_path / "output").mkdir()
+    copies = []
+    trace_add_files(directory, lambda: copies.append(shutil.copytree(directory, tmp_path / str(len(copies)))))
+    assert {sum((copy / name).exists() for name in WRITERS) for copy in copies} == {0, 1, 2}
+    for copy in copies:
+        assert [path.read_text() for path in output_directory.add_files(copy, WRITERS)] == ["first.csv", "second.csv"]

@@ -133,7 +133,8 @@ def test_small_programs_need_more_gateways_and_shards_for_the_same_goodput():
         plan_deployment(hosts, options, 400_000, traffic=TRAFFIC_BY_WORKLOAD[name]) for name in ("adjacent", "service")
     )
     assert service.layout.gateway_count > 2 * adjacent.layout.gateway_count
-    assert adjacent.layout.shard_count < service.layout.shard_count < 60
+    # docs/scaling.md has the measurements of the second plan.
+    assert (adjacent.layout.shard_count, service.layout.shard_count) == (29, 57)
     for names in service.group_nodes_by_host().values():
         assert len(names) == 1 or {"gateway", "relay", *DEVICE_ROLES}.isdisjoint(map(get_role, names))
 

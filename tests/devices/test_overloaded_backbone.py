@@ -69,8 +69,6 @@ def test_goodput_holds_at_four_times_the_capacity_and_the_excess_is_refused(monk
     backbone.offer_load(0.5, 4)
     assert backbone.offer_load(0.5, 1).max_turnaround_s < 0.5
     assert cluster.run_until_done(5 * SECOND)
-    # The catalog refuses a program whose other region's queue has filled meanwhile, and knows no cause for that.
-    refusals = [job.refusal for job in cluster.jobs if job.refusal and "also needs region" not in str(job.refusal)]
-    assert {refusal.resource for refusal in refusals} == {"worker CPU"}
+    assert {job.refusal.resource for job in cluster.jobs if job.refusal} == {"worker CPU"}
     assert all(list(job.status.counts) == [job.expected] for job in cluster.jobs if not job.refusal)
     assert cluster.get_cluster_status().counters["rollbacks"] == 0

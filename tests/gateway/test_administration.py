@@ -9,9 +9,10 @@ from prometheus_client.parser import text_string_to_metric_families
 from qlease.catalog.status import Refusal, UserSummary
 from qlease.model.errors import UnavailableError
 from qlease.model.testbed import BUILT_IN_TESTBEDS, TestbedSpec
-from qlease.protocol.catalog_api import GetClusterStatus, GetMap, Retention, SetDrained
+from qlease.protocol.catalog_api import GetClusterStatus, GetMap, ListUnrecordedPrograms, Retention, SetDrained
 from qlease.protocol.tokens import hash_token
-from tests.gateway.harness import ADVERTISED_URLS, assert_error, wait_until
+from qlease.protocol.versions import RELEASE_0_8_VERSION
+from tests.gateway.harness import ADVERTISED_URLS, PROGRAM_ID, assert_error, wait_until
 
 
 def scrape_metrics(client):
@@ -57,6 +58,26 @@ def test_update_changes_only_the_given_fields(gateway):
     expected = {"name": "alice", "role": "admin", "weight": 3.0, "max_active_programs": None, "max_stored_mib": None}
     assert gateway.alice.get("/v1/me").json() == expected
     assert_error(gateway.admin.patch("/v1/users/nobody", json={}), 404, "not_found")
+
+
+@pytest.mark.parametrize("has_record", [False, True])
+def test_new_quota_is_acknowledged_only_once_each_early_admission_has_a_record(gateway, has_record):
+    async def list_unrecorded_programs(request, replicas):
+        if len(gateway.cluster.list_requests(ListUnrecordedPrograms)) == 1:
+            return request.program_ids
+        if has_record:
+            return []
+        raise UnavailableError("no leader")
+
+    backend = gateway.state.backend
+    backend.layout = msgspec.structs.replace(
+        backend.layout, has_regional_schedulers=True, protocol_version=RELEASE_0_8_VERSION
+    )
+    gateway.cluster._list_unrecorded_programs = list_unrecorded_programs
+    gateway.cluster.add_program(PROGRAM_ID)
+    response = gateway.admin.patch("/v1/users/alice", json={"max_active_programs": 1})
+    assert gateway.cluster.list_requests(ListUnrecordedPrograms) == [ListUnrecordedPrograms([PROGRAM_ID])] * 2
+    assert (response.status_code, "is stored, but" in response.text) == ((200, False) if has_record else (503, True))
 
 
 def test_rotation_and_revocation_apply_at_once_on_the_same_gateway(gateway):

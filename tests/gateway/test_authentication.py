@@ -52,6 +52,20 @@ def test_revocation_elsewhere_applies_after_the_refresh_interval_and_outlasts_an
     asyncio.run(run_scenario(TokenCache()))
 
 
+def test_token_is_trusted_for_exactly_one_second_without_the_catalog():
+    async def run_scenario(cache):
+        await cache.authenticate_alice()
+        cache.cluster.fail_requests(GetCredentials, UnavailableError("no leader"))
+        assert await cache.authenticate_alice(1023 / 1024) == "alice"
+        for after_s in (1 / 1024, 30):
+            with pytest.raises(UnavailableError):
+                await cache.authenticate_alice(after_s)
+        del cache.cluster.interceptors[GetCredentials]
+        assert await cache.authenticate_alice() == "alice"
+
+    asyncio.run(run_scenario(TokenCache()))
+
+
 def test_requests_wait_together_for_a_silent_catalog():
     async def run_scenario(cache):
         await cache.authenticate_alice()

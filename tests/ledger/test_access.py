@@ -1,5 +1,6 @@
 """Changes that a shard rejects where they commit. All times are virtual."""
 
+import msgspec
 import pytest
 
 from qlease.compiler.pipeline import compile_submission
@@ -117,6 +118,15 @@ def test_revoked_credentials_change_nothing(shard, wait_s):
             shard.call(request)
     shard.cluster.simulator.run_for(5 * SECOND)
     assert shard.call(api.GetProgram("0a", None)).state == "completed"
+
+
+def test_gateway_of_release_0_7_gets_the_highest_revoked_versions(shard):
+    """It asks for them while the catalog is silent, and would otherwise accept a revoked token for 30 s."""
+    request = msgspec.convert({"type": "GetMinCredentialVersions"}, api.GetMinCredentialVersions)
+    assert shard.call(request, dict[str, int]) == {}
+    for user, version in [("user", 5), ("user", 2), ("colleague", 3)]:
+        shard.call(api.RevokeCredentials(user, version))
+    assert shard.call(request, dict[str, int]) == {"user": 5, "colleague": 3}
 
 
 def test_stale_caller_abandons_no_id(shard):

@@ -398,6 +398,21 @@ def test_testbed_update_waits_for_a_program_that_is_pinned_to_a_removed_processo
     assert cluster.simulator.wait_until(lambda: cluster.layout.testbed_version == 2, TIMEOUT_NS)
 
 
+@pytest.mark.parametrize("delay_ms", [0, 1000])
+def test_program_that_is_pinned_to_a_removed_processor_during_an_update_is_refused(delay_ms):
+    cluster = create_cluster(build_line_testbed(3))
+    assert cluster.wait_until_ready()
+    heal_partition = cluster.simulator.partition_network(["relay-1-c0"], cluster.groups[0])
+    send_change(cluster, relay_count=2, **list_testbed_fields(cluster.layout, build_line_testbed(2)))
+    cluster.simulator.run_for(delay_ms * MILLISECOND)
+    program = generate_mirror_program(Random(0), partition=[1, 2], gate_count=50, pinned=True, executions=50)
+    job = cluster.submit(program.submission, expected=program.expected)
+    assert cluster.run_until_done(TIMEOUT_NS) and cluster.layout.testbed_version == 1
+    assert job.refusal and "removes the pinned processor 2" in job.refusal.message
+    heal_partition()
+    assert cluster.simulator.wait_until(lambda: cluster.layout.testbed_version == 2, TIMEOUT_NS)
+
+
 @pytest.mark.parametrize("has_regions", [False, True])
 def test_program_that_is_pinned_to_a_removed_processor_at_the_last_commit_is_refused(has_regions):
     settings = {"unavailable_timeout_s": 2}

@@ -28,7 +28,7 @@ from qlease.catalog.state.regions import (
     RevokeHold,
     UpdateRecord,
 )
-from qlease.model.errors import ProgramRefusedError, QleaseError, build_error
+from qlease.model.errors import ErrorDetail, OverloadedError, ProgramRefusedError, QleaseError, build_error
 from qlease.model.placement_check import describe_placement_defect
 from qlease.model.program import Placement
 from qlease.model.steps import Steps, run_steps
@@ -42,7 +42,7 @@ from qlease.scheduler.admission.conditions import MIN_RETRY_AFTER_S, build_refus
 from qlease.scheduler.performance.network import IntArray, Network
 from qlease.scheduler.placement.planner import Plan, measure_placement
 from qlease.scheduler.policy import PlacementPolicy
-from qlease.scheduler.reservations.program import ScheduledProgram
+from qlease.scheduler.reservations.program import Blocker, ScheduledProgram
 
 # A program that has waited this long may move to a region without a queue.
 _MIN_WAIT_S = 0.5
@@ -122,7 +122,7 @@ class RegionalReconciler(ProgramReconciler):
 
         def handle_outcome(outcome: AdmissionOutcome | None) -> None:
             if outcome is not None and outcome.error is not None:
-                on_error(build_error(outcome.error))
+                on_error(_build_admission_error(outcome.error, blocker))
             elif not all(program_id in self._records for program_id in known_ids):
                 # The request that was first has been refused, or its program has moved on.
                 on_error(None)
@@ -131,7 +131,7 @@ class RegionalReconciler(ProgramReconciler):
             else:
                 on_commit()
 
-        plan = programs[0].plan
+        plan, blocker = programs[0].plan, programs[0].blocker
         other_regions = sorted(set(plan.footprint.regions if plan else ()) - {self._region})
         change = AdmitRecords(records, token_hash, other_regions, self._max_queued_count)
         self._session.propose(change if records else None, handle_outcome, lambda: on_error(None))
@@ -394,3 +394,11 @@ class RegionalReconciler(ProgramReconciler):
             reserved_placement=plan.placement if is_provisional or len(regions) > 1 else None,
             is_provisional=is_provisional,
         )
+
+
+def _build_admission_error(detail: ErrorDetail, blocker: Blocker | None) -> QleaseError:
+    """The catalog does not know why another region's queue is full. A busy backbone blocks the programs of both."""
+    if detail.resource != "queue" or blocker is None or not blocker.is_backbone:
+        return build_error(detail)
+    message = f"{blocker.resource}: {blocker.message}, and {detail.message.removeprefix('queue: ')}"
+    return OverloadedError(message, detail.retry_after_s, blocker.resource)
