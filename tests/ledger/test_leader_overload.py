@@ -5,9 +5,11 @@ from random import Random
 import msgspec
 import pytest
 
+from qlease.ledger.finality import MAX_UNAPPLIED_NS
 from qlease.ledger.service import LedgerService
 from qlease.ledger.state.intake import ReportIntake
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.pacing import MAX_REPORT_INTERVAL_NS
 from qlease.protocol.report_codec import ROW
 from qlease.raft.leader import Leader
 from qlease.verify.circuits import generate_mirror_program
@@ -79,16 +81,51 @@ def test_flood_of_one_user_gets_no_other_user_refused(monkeypatch):
     assert any(job.refusal for job in flood) and not any(job.refusal for job in jobs)
 
 
-def fail_busy_leader(monkeypatch, busy_share):
-    """Return the cluster and the successor half a second later. The followers wait for the longest grace."""
+def start_busy_leader(monkeypatch, busy_share):
+    """Return the cluster and the leader's successor. The followers wait for the longest grace."""
     cluster = create_slow_cluster(monkeypatch, capacity=round(LINK_RATE / busy_share))
     for first in (0, 2, 4, 6):
         submit_mirror_program(cluster, (first, first + 1), gate_count=200, executions=20)
     monkeypatch.setattr(Leader, "announced_grace_ns", property(lambda leader: leader._member.max_load_grace_ns))
     cluster.simulator.run_for(SECOND)
+    return cluster, cluster.simulator.get_node("ledger-0-c1")
+
+
+def fail_busy_leader(monkeypatch, busy_share):
+    """Return the cluster and the successor half a second later."""
+    cluster, successor = start_busy_leader(monkeypatch, busy_share)
     cluster.crash_node(cluster.find_leader(cluster.groups[1]))
     cluster.simulator.run_for(SECOND // 2)
-    return cluster, cluster.simulator.get_node("ledger-0-c1")
+    return cluster, successor
+
+
+@pytest.mark.parametrize("busy_share", [0.4, 0.6])
+def test_successor_starts_with_the_speed_that_it_has_measured_during_the_silence(monkeypatch, busy_share):
+    """It measures only if it has committed reports whose delta has not arrived."""
+    cluster, successor = start_busy_leader(monkeypatch, busy_share)
+    replica, log = successor.replica, successor.replica.log
+    assert cluster.simulator.wait_until(
+        lambda: log.count_bytes(replica.applied_index, log.commit_index) > 2000, SECOND, MILLISECOND
+    )
+    cluster.crash_node(cluster.find_leader(cluster.groups[1]))
+    assert cluster.simulator.wait_until(lambda: successor._leases, SECOND, MILLISECOND)
+    batcher, bytes_per_s = successor._leases.batcher, 3 * ROW.size * LINK_RATE / busy_share
+    assert batcher.applied_bytes == 0
+    assert batcher._max_unapplied_bytes == pytest.approx(bytes_per_s * MAX_UNAPPLIED_NS / SECOND, rel=0.2)
+
+
+def test_successor_applies_the_reports_of_its_election_before_the_waiting_submissions(monkeypatch):
+    cluster, successor = start_busy_leader(monkeypatch, 0.5)
+    cluster.crash_node(cluster.find_leader(cluster.groups[1]))
+    jobs = [submit_mirror_program(cluster, (1, 2), gate_count=4) for _ in range(10)]
+    assert cluster.simulator.wait_until(lambda: successor._leases, SECOND, MILLISECOND)
+    state, due_us = successor.state, (successor.replica.read_log_time() - MAX_REPORT_INTERVAL_NS) // 1000
+    assert state.record.workers[0].complete_us < due_us
+    assert cluster.simulator.wait_until(lambda: state.record.workers[0].complete_us >= due_us, SECOND, MILLISECOND)
+    assert state.programs.keys().isdisjoint(job.id for job in jobs)
+    assert len(successor._writes.list_replies()) == len(jobs)
+    assert cluster.simulator.wait_until(lambda: all(job.is_done for job in jobs), 5 * SECOND)
+    assert {job.status.state for job in jobs} == {"completed"}
 
 
 def test_runs_resume_within_half_a_second_of_the_power_failure_of_a_busy_leader(monkeypatch):

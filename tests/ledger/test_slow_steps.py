@@ -4,13 +4,17 @@ from collections import Counter
 from random import Random
 
 import msgspec
+import pytest
 
+from qlease.ledger.leader.batching import ReportBatcher
 from qlease.ledger.leader.congestion import CongestionWindow
 from qlease.ledger.service import LedgerService
 from qlease.ledger.state.attempts import AttemptTable
 from qlease.ledger.state.machine import LedgerState
 from qlease.model.time_units import MILLISECOND, SECOND
+from qlease.protocol.herald_copies import FIRST_HERALD_NUMBER
 from qlease.protocol.node import Kind
+from qlease.protocol.report_codec import decode_report
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
@@ -98,7 +102,37 @@ def test_slow_leader_that_receives_the_reports_gets_no_copies_of_their_heralds(m
     assert count_events(cluster)["rollbacks"] == 0
 
 
-def test_new_programs_avoid_a_leader_with_long_steps_until_they_are_short_again(monkeypatch):
+def test_heralds_of_queued_reports_are_listed_before_those_reports(monkeypatch):
+    cluster, kinds, herald_stops = create_cluster(monkeypatch), Counter(), []
+    auditor, simulator = SimulatedAuditor(cluster), cluster.simulator
+
+    def record_message(source, destination, payload):
+        kinds[payload[0]] += 1
+        if (source, payload[0]) == ("worker-0", Kind.REPORT):
+            herald_stops.extend(stop for _, stop in decode_report(payload).herald_ranges)
+        return payload
+
+    start_long_programs(cluster)
+    simulator.run_for(SECOND)
+    simulator.interceptor = record_message
+    with monkeypatch.context() as context:
+        context.setattr(ReportBatcher, "_has_capacity", lambda _: False)
+        simulator.run_for(150 * MILLISECOND)
+        expected_stop, record = max(herald_stops), simulator.get_node(LEADER).state.record.workers[0]
+        assert record.listed_heralds[record.incarnation][-1] < expected_stop
+        simulator.run_for(200 * MILLISECOND)
+        first_number, listed_stop = record.listed_heralds[record.incarnation]
+    assert first_number == FIRST_HERALD_NUMBER and listed_stop >= expected_stop
+    assert kinds[Kind.HERALD_QUERY] + kinds[Kind.HERALD_RESPONSE] == 0
+    simulator.run_for(SECOND)
+    for job in cluster.jobs:
+        cluster.cancel(job)
+    assert auditor.audit_after_recovery().violations == []
+
+
+@pytest.mark.parametrize("entry_cost_ms", [60, 90])
+def test_new_programs_avoid_a_leader_with_long_steps_until_they_are_short_again(monkeypatch, entry_cost_ms):
+    """At 60 ms the leader limits no running program, so only its saturation causes the refusals."""
     cluster = create_cluster(monkeypatch, shard_count=2)
     submission = msgspec.structs.replace(generate_mirror_program(Random(1), (0, 1), 150).submission, shots=0)
 
@@ -110,7 +144,7 @@ def test_new_programs_avoid_a_leader_with_long_steps_until_they_are_short_again(
     for first in (2, 4, 6) * 3:
         submit_mirror_program(cluster, (first, first + 1), gate_count=200, executions=60)
     with monkeypatch.context() as context:
-        slow_down_entries(context, cluster, 90)
+        slow_down_entries(context, cluster, entry_cost_ms)
         cluster.simulator.run_for(3 * SECOND)
         assert list_outcomes(10) == {(0, "shard"), (1, None)}
     cluster.simulator.run_for(3 * SECOND)
