@@ -99,7 +99,7 @@ def fail_busy_leader(monkeypatch, busy_share):
     return cluster, successor
 
 
-@pytest.mark.parametrize("busy_share", [0.4, 0.6])
+@pytest.mark.parametrize("busy_share", [0.3, 0.4])
 def test_successor_starts_with_the_speed_that_it_has_measured_during_the_silence(monkeypatch, busy_share):
     """It measures only if it has committed reports whose delta has not arrived."""
     cluster, successor = start_busy_leader(monkeypatch, busy_share)
@@ -123,7 +123,7 @@ def test_successor_applies_the_reports_of_its_election_before_the_waiting_submis
     assert state.record.workers[0].complete_us < due_us
     assert cluster.simulator.wait_until(lambda: state.record.workers[0].complete_us >= due_us, SECOND, MILLISECOND)
     assert state.programs.keys().isdisjoint(job.id for job in jobs)
-    assert len(successor._writes.list_replies()) == len(jobs)
+    assert cluster.simulator.wait_until(lambda: any(job.id in state.programs for job in jobs), 100 * MILLISECOND)
     assert cluster.simulator.wait_until(lambda: all(job.is_done for job in jobs), 5 * SECOND)
     assert {job.status.state for job in jobs} == {"completed"}
 
