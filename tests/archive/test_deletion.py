@@ -27,6 +27,7 @@ from tests.archive.harness import (
     is_in_store,
     wait_until,
 )
+from tests.expected_failures import expect_failure
 
 
 def test_deleted_program_leaves_the_store_and_its_neighbors_stay(cluster):
@@ -189,3 +190,17 @@ def test_retention_is_not_limited_to_one_batch_per_second(cluster):
     cluster.call(cluster.groups[0], SetRetentionPeriod(1), NoneType)
     cluster.simulator.run_for(3 * SECOND)
     assert not harness.list_ids(cluster, limit=1)
+
+
+@expect_failure("the backup has no URL of the store with the deletion's marker", "assert listed_ids")
+def test_deletion_holds_through_a_backup_from_before_the_archive(cluster):
+    deleted, kept = close_programs(cluster, ["researcher"] * 2)
+    backup = harness.back_up_shard(cluster)
+    archive_programs(cluster)
+    call_shard(cluster, api.DeleteProgram(deleted.id, None))
+    # The catalog in that backup has no URL either.
+    harness.set_archive(cluster, None)
+    harness.run_from_disks(cluster, backup, 5)
+    listed_ids = harness.list_ids(cluster)
+    assert kept.id in listed_ids
+    assert listed_ids == [kept.id]

@@ -14,6 +14,7 @@ from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.gateway import SimulatedGateway
 from tests.catalog.regions import RegionalCluster, build_program
+from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, submit_mirror_program, wait_for_results
 
 
@@ -153,6 +154,17 @@ def test_standby_sends_a_destination_only_once_the_upgrade_is_activated(version)
     cluster.submit(build_program((0, 1)))
     cluster.run_for(5)
     assert destinations - {None} == ({"scheduler-0-c0"} if version >= RELEASE_0_8_VERSION else set())
+
+
+@expect_failure("a catalog of release 0.7.0 forwards no request to a scheduler", "assert job.status")
+def test_gateway_that_reaches_no_scheduler_of_a_region_submits_to_it_before_the_upgrade():
+    fields = {"protocol_version": FIRST_GATED_VERSION}
+    cluster = RegionalCluster(coordinator_count=3, create_gateway=SimulatedGateway, layout_fields=fields)
+    cluster.client.gateways = cluster.layout.list_gateways()[:1]
+    cluster.simulator.partition_network(cluster.layout.rank_schedulers(0), cluster.client.gateways)
+    job = cluster.submit(build_program((0, 1)))
+    cluster.run_for(4)
+    assert job.status
 
 
 def test_gateway_that_reaches_no_scheduler_of_a_region_submits_to_it_through_the_catalog():

@@ -7,7 +7,7 @@ from qiskit.circuit import Parameter
 
 import qlease
 from qlease.client.submissions import build_batch_submission
-from tests.expected_failures import expect_failure
+from tests.expected_failures import expect_error, expect_failure
 
 SOURCE = """OPENQASM 3; // input float old;
 input float[64] a; /* input float unused; */ input angle
@@ -213,6 +213,13 @@ def test_row_with_the_statistics_of_the_others_is_refused(tmp_path, text, statis
 def test_scan_without_labels_runs(tmp_path, values):
     (tmp_path / "points").write_text("a,b\n" + "".join(f"{value},{value}\n" for value in values))
     assert build_batch_submission(SOURCE, tmp_path / "points").bindings["a"] == values
+
+
+@expect_error("the point equals a summary", qlease.InvalidInputError, "point 2")
+@pytest.mark.parametrize("text", ["a,b\n1,1\n2,2\n3,3\n", ",a,b\nlow,1,5\nhigh,7,2\nmean,3,9\n"], ids=["sum", "label"])
+def test_point_that_resembles_a_summary_runs(tmp_path, text):
+    (tmp_path / "points").write_text(text)
+    assert build_batch_submission(SOURCE, tmp_path / "points").point_count == 3
 
 
 def test_ambiguous_scan_runs_as_json_lists(tmp_path):

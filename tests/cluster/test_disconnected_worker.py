@@ -11,6 +11,7 @@ from qlease.protocol.ownership import Owner
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.simulator import Core, NodeCosts
 from tests.cluster.test_worker_failover import MOVE_LIMIT_NS, check_outcome, list_owners, start_program
+from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
 
 CONTROLLER, EXECUTOR = "worker-0", "worker-1"
@@ -162,6 +163,13 @@ def test_program_finishes_although_its_worker_loses_messages(worker, loss_probab
     cluster.simulator.interceptor = None
     assert auditor.audit_after_recovery().list_unexplained_violations() == []
     assert job.status.state == "completed"
+
+
+@expect_failure("a move needs three lost pings on every path", "get_owners(cluster), 5 * SECOND")
+def test_worker_that_loses_one_percent_of_its_messages_moves_within_five_seconds():
+    cluster, _, _ = start_program(spare_count=1, gate_count=600)
+    drop_messages(cluster, [EXECUTOR], 0.01)
+    assert cluster.simulator.wait_until(lambda: get_owners(cluster), 5 * SECOND)
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,7 @@ from qlease.protocol.herald_copies import decode_batch
 from qlease.protocol.node import Kind
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.devices.overload import OverloadedCluster
+from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed, submit_mirror_program
 
 # Two busy links give an executor this many steps per second.
@@ -131,8 +132,12 @@ def test_executor_that_was_busy_with_one_row_does_not_stop_its_controller():
     assert count_events(cluster, "rollbacks") == 0
 
 
+AWAITED_RECEIPTS = expect_failure("steps that await receipts are late by the whole stall", "== rollback_count")
+
+
+@pytest.mark.parametrize("is_awaiting_receipts", [False, pytest.param(True, marks=AWAITED_RECEIPTS)])
 @pytest.mark.parametrize("worker", ["worker-0", "worker-1"])
-def test_loaded_testbed_survives_a_stall_that_follows_one_of_its_controller(worker):
+def test_loaded_testbed_survives_a_stall_that_follows_one_of_its_controller(worker, is_awaiting_receipts):
     """The first stall leaves the least lead. The second begins within a turn, so it delays computed steps."""
     testbed = build_line_testbed(8, success_probability=1.0, attempt_period_us=200)
     cluster = SimulatedCluster(build_layout(testbed, 3, True, coordinator_count=1))
@@ -142,8 +147,9 @@ def test_loaded_testbed_survives_a_stall_that_follows_one_of_its_controller(work
     rollback_count, operation_count = (count_events(cluster, name) for name in ("rollbacks", "remote_operations"))
     copier = cluster.simulator.get_node("worker-0")._controller.copier
     for read_count in (3, 6, 9):
-        # Steps that await their heralds' receipts when the first stall begins are 200 ms late, beyond the lookahead.
-        assert cluster.simulator.wait_until(lambda: not copier._batches, SECOND)
+        assert cluster.simulator.wait_until(
+            lambda: bool(copier._batches) == is_awaiting_receipts, SECOND, MILLISECOND // 10
+        )
         cluster.simulator.pause_node("worker-0", 200 * MILLISECOND)
         cluster.simulator.run_for(199 * MILLISECOND)
         cluster.simulator.pause_node(worker, 180 * MILLISECOND, after_clock_reads=read_count)

@@ -94,7 +94,11 @@ def test_pool_hides_the_generation_time_of_slow_links():
     assert counts[1] > 1.2 * counts[0] > 0
 
 
-@pytest.mark.parametrize("delays", [{"replica_delay_ns": 39 * MILLISECOND}, {"latency_ns": 5 * MILLISECOND}], ids=str)
+@pytest.mark.parametrize(
+    "delays",
+    [{"sync_ns": (40 * MILLISECOND,) * 2}, {"replica_delay_ns": 39 * MILLISECOND}, {"latency_ns": 5 * MILLISECOND}],
+    ids=str,
+)
 def test_slow_disks_and_networks_change_no_storage_time(delays):
     def list_storage_times_ms(replica_delay_ns=0, **arguments):
         cluster = SimulatedCluster(

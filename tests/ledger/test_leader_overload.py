@@ -73,6 +73,19 @@ def test_leader_keeps_its_goodput_refuses_the_excess_and_recovers(monkeypatch, l
     assert leader.replica.term == term and auditor.audit_after_recovery().violations == []
 
 
+@expect_failure("the first reports are in the log before the leader has measured its speed", "assert not report.viol")
+def test_sudden_load_of_ten_times_the_capacity_makes_no_pair_late(monkeypatch):
+    auditor = SimulatedAuditor(cluster := create_slow_cluster(monkeypatch, capacity=LINK_RATE // 10))
+    for first in (0, 2, 4, 6):
+        submit_mirror_program(cluster, (first, first + 1), gate_count=200, executions=5)
+    cluster.simulator.run_for(3 * SECOND)
+    for job in cluster.jobs:
+        cluster.cancel(job)
+    report = auditor.audit_after_recovery()
+    assert report.violation_counts.keys() <= {"P5"}
+    assert not report.violations
+
+
 def test_flood_of_one_user_gets_no_other_user_refused(monkeypatch):
     cluster = create_slow_cluster(monkeypatch)
     flood = submit_arrivals(cluster, 40, 4, 6, lambda _: "flooder")

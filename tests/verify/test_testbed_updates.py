@@ -23,6 +23,7 @@ from qlease.verify.audit.trace_checks import TraceChecker
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulation.audit import SimulatedAuditor, group_events, group_run_traces
 from qlease.verify.simulation.map_changes import SimulatedOperator, list_testbed_fields
+from tests.expected_failures import expect_failure
 from tests.verify.harness import assert_no_violation, create_cluster, submit_mirror_program, wait_for_results
 from tests.verify.test_finality import drop_reports
 
@@ -180,6 +181,20 @@ def test_minimum_fidelity_holds_on_a_poor_added_link():
     results = list_remote_results(cluster, job)
     assert job.status.state == "completed" and min(result.fidelity for result in results) >= 0.91
     assert len(results[-1].route) == len(results[-1].pairs) == 2 and results[-1].fidelity < 0.93
+
+
+@expect_failure("the planner uses the link's present fidelity, and the devices its first", 'state == "completed"')
+def test_minimum_fidelity_holds_on_an_added_link_that_a_second_update_has_changed():
+    first = TestbedSpec(processor_count=3, links=((0, 1), (1, 2)))
+    cluster = create_cluster(first, unavailable_timeout_s=2)
+    program = generate_mirror_program(Random(0), (0, 2), 40, pinned=True, executions=60)
+    job = cluster.submit(replace(program.submission, min_pair_fidelity=0.91))
+    wait_for_results(cluster, job, TIMEOUT_NS)
+    for links, fidelity in [((*first.links, (0, 2)), 0.9), (((0, 1), (0, 2)), 0.99)]:
+        overrides = (LinkOverride((0, 2), initial_fidelity=fidelity),)
+        update_testbed(cluster, replace(first, links=links, link_overrides=overrides))
+    assert not job.is_done and cluster.run_until_done(120 * SECOND)
+    assert job.status.state == "completed", job.status.error
 
 
 def test_record_has_the_settings_of_its_submission():
