@@ -267,6 +267,28 @@ def test_shard_of_an_aborted_change_gets_the_voters_of_later_maps(protocol_versi
             assert set(membership.committed_configuration.voters) == set(group)
 
 
+UNSHRUNK_SHARD = expect_failure("three of its seven voters elect no leader", "not get_progress(cluster).change")
+
+
+@pytest.mark.parametrize("protocol_version", [pytest.param(9, marks=UNSHRUNK_SHARD), 10])
+def test_shard_that_an_abort_stops_with_seven_voters_is_added_again(protocol_version):
+    cluster = SimulatedCluster(replace(create_cluster().layout, protocol_version=protocol_version))
+    assert cluster.wait_until_ready()
+    heal_partition = cluster.simulator.partition_network(["relay-0-c4"], cluster.groups[0])
+    send_change(cluster, coordinator_count=7, shard_count=2)
+    cluster.simulator.run_for(3 * SECOND)
+    # The shard would otherwise remove four voters between the abort and its stop.
+    for coordinator in range(7):
+        cluster.crash_node(f"ledger-1-c{coordinator}")
+    send_change(cluster)
+    cluster.simulator.run_for(SECOND)
+    heal_partition()
+    send_change(cluster, shard_count=2)
+    cluster.simulator.run_for(10 * SECOND)
+    assert not get_progress(cluster).change
+    assert cluster.layout.shard_count == 2 and cluster.find_leader(cluster.groups[2])
+
+
 def test_change_names_the_node_that_it_waits_for_and_can_be_aborted(cluster):
     cluster.simulator.partition_network(["relay-1-c2"], cluster.groups[0])
     send_change(cluster, relay_count=2)
