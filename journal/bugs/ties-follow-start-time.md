@@ -8,4 +8,4 @@
 
 **Not tried.** An insertion number as the heaps' second key. It would change the results of existing seeds.
 
-**Test.** One case of `test_fault_changes_no_random_wait_of_crossing_routes` is an expected failure, which still bounds the difference. The other five require equal times, counts and fidelity.
+**Test.** `test_start_time_changes_no_random_wait_of_overlapping_executions` is an expected failure. `test_fault_changes_no_random_wait_of_crossing_routes` requires the times, counts and fidelity of a run without a fault, and bounds the difference between start times.

@@ -130,9 +130,9 @@ def test_heralds_of_queued_reports_are_listed_before_those_reports(monkeypatch):
     assert auditor.audit_after_recovery().violations == []
 
 
-@pytest.mark.parametrize("entry_cost_ms", [60, 90])
-def test_new_programs_avoid_a_leader_with_long_steps_until_they_are_short_again(monkeypatch, entry_cost_ms):
-    """At 60 ms the leader limits no running program, so only its saturation causes the refusals."""
+@pytest.mark.parametrize(("cause", "cost_ms"), [("entries", 60), ("entries", 90), ("steps", 70)])
+def test_new_programs_avoid_a_leader_with_long_steps_until_they_are_short_again(monkeypatch, cause, cost_ms):
+    """The cost of steps is outside the application of entries, as that of frames and requests is."""
     cluster = create_cluster(monkeypatch, shard_count=2)
     submission = msgspec.structs.replace(generate_mirror_program(Random(1), (0, 1), 150).submission, shots=0)
 
@@ -144,7 +144,10 @@ def test_new_programs_avoid_a_leader_with_long_steps_until_they_are_short_again(
     for first in (2, 4, 6) * 3:
         submit_mirror_program(cluster, (first, first + 1), gate_count=200, executions=60)
     with monkeypatch.context() as context:
-        slow_down_entries(context, cluster, entry_cost_ms)
+        if cause == "entries":
+            slow_down_entries(context, cluster, cost_ms)
+        else:
+            add_cost(context, cluster, LedgerService, "advance_leader", cost_ms, lambda node: node)
         cluster.simulator.run_for(3 * SECOND)
         assert list_outcomes(10) == {(0, "shard"), (1, None)}
     cluster.simulator.run_for(3 * SECOND)
