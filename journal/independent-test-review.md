@@ -25,7 +25,7 @@ Each test failed with its planted defect.
 
 | Test | Verdict | Planted defect |
 |---|---|---|
-| Crossing routes | Its three cases with three executions passed or failed by chance: 11 of 48 runs at different start times had the second of [two outcomes](bugs/ties-follow-start-time.md), with or without a fault. A run with a fault must now equal, exactly, a run without one at one of 24 start times. The expected failure compares those 24 | A repeat with new random numbers |
+| Crossing routes | Its three cases with three executions passed or failed by chance: 12 of 48 runs at different start times had the second of [two outcomes](bugs/ties-follow-start-time.md), with or without a fault. A run with a fault must now equal, exactly, a run without one at one of 24 start times. The expected failure compares those 24 | A repeat with new random numbers |
 | Wide plans | Exact. Seven programs in a grant instead of one follow [the design](bugs/stall-taken-for-overload.md) | Twice the limit |
 | Copies of heralds | As strict. Restarted relays now keep their copies, so the tests erase their disks. The former case of an isolated worker still dates its pairs correctly, and the audit no longer excuses it | No proof is accepted; every confirmation counts as one |
 
