@@ -190,6 +190,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [An independent check of the kernel](independent-kernel-check.md)
 - [An independent check of regions](independent-region-check.md)
 - [An independent check of start-up, backup and forced recovery](independent-recovery-check.md)
+- [An independent review of the tests that changed since 0.7.0](independent-test-review.md)
 - [Independent review of 0.5.0](independent-review.md)
 - [An independent trial of 0.4.0](independent-trial.md)
 - [Trial as a new user](new-user-trial.md)
