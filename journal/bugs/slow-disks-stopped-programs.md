@@ -15,6 +15,22 @@
   | 400 ms | Unfinished after 40 s; 43 to 45 | 17 s; 7 to 9 | 10.3 s; 2 |
   | 600 ms | | Unfinished; 28 to 39 | 20 to 24 s; 3 to 5, in twelve seeds |
 
-- Open: with 400 ms on every real disk, a program still commits nothing. A log write includes the [end marker](../end-marker.md), so a commit takes 0.8 to 1.6 s. Leases lapse and reports count as late before a run's lead of 0.84 s has passed.
+- A second cause: [waiting workers were taken for dead](waiting-workers-were-taken-for-dead.md) once a commit took over 450 ms.
+- Open: with 400 ms on every real disk, a program still commits nothing by default. A log write includes the [end marker](../end-marker.md), so a commit takes 0.8 to 1.6 s, and a lease of 1.5 s lapses before a run's lead of 0.84 s has passed.
+  These are single runs of 200 remote gates on real processes, with 3 coordinators, 1 shard, 4 shared cores and `time_scale` 1.
+
+  | Release, write | Time | Rollbacks | Late pairs |
+  |---|---|---|---|
+  | 0.7.0, 400 ms | 8.6 s | 2 | 49 of 259 |
+  | 0.8.0, 300 ms | 12 s | 3 | 143 of 276 |
+  | 0.8.0, 400 ms | Nothing after 41 s | 16 | 1,092 of 1,405 |
+  | The same with `lease_duration_ms` 3000 | 13 s | 2 | 187 of 219 |
+
+  | Not built | Reason |
+  |---|---|
+  | A lease that grows with the measured commit | After a restore, a worker takes its own expiry as a bound on the other workers', before run numbers are used again |
+  | A longer default lease | It also sets the longest lead, and how long a cut-off worker makes pairs that nobody can finalize |
+  | No end marker on a slow disk | That brings back a silent loss of entries |
+
   Requiring only 75 ms of a lease instead of 300 changed nothing.
 - Tests: `tests/devices/test_slow_disks.py`, with an expected failure for the open case.

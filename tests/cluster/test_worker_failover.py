@@ -123,6 +123,18 @@ def test_run_on_a_new_controller_is_not_revoked_for_the_silence_of_executors_wit
     assert list(cluster.simulator.get_node("worker-0")._host.runs) == runs
 
 
+@pytest.mark.parametrize("is_loaded", [False, True])
+def test_executor_that_waits_for_a_dead_controller_is_silent_only_once_it_is_dead_too(monkeypatch, is_loaded):
+    if is_loaded:
+        use_longest_report_interval(monkeypatch)
+    cluster, _, _ = start_program(gate_count=900)
+    state = cluster.simulator.get_node(cluster.find_leader(cluster.groups[1])).state
+    cluster.crash_node("worker-0")
+    assert not cluster.simulator.wait_until(lambda: not state.get_incarnation(1), 2 * SECOND, MILLISECOND)
+    cluster.crash_node("worker-1")
+    assert cluster.simulator.wait_until(lambda: not state.get_incarnation(1), SECOND // 2, MILLISECOND)
+
+
 @pytest.mark.parametrize("worker", ["worker-0", "worker-1"])
 def test_worker_that_is_paused_for_half_a_second_stays(worker):
     cluster, _, _ = start_program(spare_count=1, gate_count=900)

@@ -344,6 +344,10 @@ class LeaseService:
     def _is_silent(self, contact: _Contact) -> bool:
         return contact.silence_ns > self._worker_timeout_ns + contact.pause_ns
 
+    def _needs_probe(self, contact: _Contact) -> bool:
+        """A worker without leases sends no heartbeat, except in answer to a grant that names no incarnation."""
+        return not contact.is_leased and contact.silence_ns > self._worker_timeout_ns // 2
+
     def _is_leased(self, worker: int) -> bool:
         return any(program.record.run is not None for program in self._programs_by_worker[worker])
 
@@ -375,11 +379,11 @@ class LeaseService:
                 contact.silence_ns = 0
             contact.silence_ns += elapsed_ns
             self._update_lags(worker, contact, elapsed_ns)
-            if self._is_silent(contact):
-                # Its next process waits for a grant.
+            if self._is_silent(contact) or self._needs_probe(contact):
+                # It waits for a grant, and so does its next process.
                 contact.renewal_due_ns = min(contact.renewal_due_ns, now_ns + 2 * TICK_NS)
-                if state.get_incarnation(worker):
-                    self._propose_incarnation(worker, contact, 0)
+            if self._is_silent(contact) and state.get_incarnation(worker):
+                self._propose_incarnation(worker, contact, 0)
             if now_ns >= contact.renewal_due_ns:
                 self._send_grant(worker, now_ns)
         sweep_ns = self._sweep_timeout_ns - self._compute_lifetime_shortfall_ns()
@@ -475,6 +479,8 @@ class LeaseService:
                 # A plan that this leader has not sent cannot be in transit, so no resend interval applies to it.
                 plans_sent_ns[run] = contact.plans_sent_ns.get(run, now_ns - PLAN_RESEND_INTERVAL_NS)
         contact.plans_sent_ns = plans_sent_ns
+        if not leases and worker in self._programs_by_worker and self._needs_probe(contact):
+            incarnation = 0
         expires_ns, max_offset_ns = -(1 << 62), None
         if contact.status is not None and contact.status.incarnation == incarnation:
             worker_ns, sampled_ns = contact.clock_sample
