@@ -167,9 +167,10 @@ def test_unpinned_programs_leave_a_region_that_is_drained():
     assert {min(job.status.processors) // 3 for job in jobs} == {1}
 
 
-def test_batch_with_a_deadline_across_regions_is_refused_with_the_remedy():
+@pytest.mark.parametrize("deadline_s", [0.01, 100.0])
+def test_batch_with_a_deadline_across_regions_is_refused_with_the_remedy(deadline_s):
     with pytest.raises(ProgramRefusedError, match=r"must fit one region.*one by one"):
-        admit_batch(RegionalCluster(), 0, build_demand(pinned=(2, 3), qubit_count=1, deadline_s=100.0), 2)
+        admit_batch(RegionalCluster(), 0, build_demand(pinned=(2, 3), qubit_count=1, deadline_s=deadline_s), 2)
 
 
 def test_cluster_status_counts_a_program_across_regions_once():

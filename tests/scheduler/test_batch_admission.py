@@ -53,7 +53,9 @@ def test_deadline_that_only_the_first_programs_of_a_batch_would_meet_is_refused_
 
 
 def test_deadline_of_a_batch_allows_for_the_cpu_time_of_all_its_pairs():
-    scheduler, demand = Scheduler(TestbedSpec(time_scale=0.1)), build_demand(remote_count=600, deadline_s=2.0)
+    """With the default `lease_window`, the leases would need a later deadline than the CPU time."""
+    scheduler = Scheduler(TestbedSpec(time_scale=0.1), lease_window=16_384)
+    demand = build_demand(remote_count=600, deadline_s=2.0)
     scheduler.network.model.has_real_hosts = True
     with pytest.raises(ProgramRefusedError, match=r"the 100 programs of the batch need 2\."):
         admit_batch(scheduler, "ada", 100, demand)

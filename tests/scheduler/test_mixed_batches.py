@@ -143,6 +143,27 @@ def test_first_refusal_of_a_batch_names_a_deadline_that_is_admitted(batch_id, st
     admit_demands(scheduler, "ada", set_deadline(deadline_s, *demands))
 
 
+LONG = replace(build_demand(list_chain_edges(4), remote_count=3), local_path_ns=900 * SECOND)
+
+
+@pytest.mark.parametrize(
+    ("demands", "deadline_s"),
+    [
+        pytest.param([LONG], 0.01, id="share"),
+        pytest.param([LONG], 1900.0, id="only-share"),
+        pytest.param([TINY, LONG], 0.01, id="share-of-a-batch"),
+        pytest.param([replace(TINY, sampling_cost_s=2.0)] * 40, 0.01, id="samplers"),
+        pytest.param([replace(TINY, operation_count=20_000)] * 40, 0.01, id="leases"),
+    ],
+)
+def test_named_deadline_is_within_every_limit_of_an_idle_cluster(demands, deadline_s):
+    scheduler = Scheduler(FULL)
+    with pytest.raises(ProgramRefusedError) as refusal:
+        admit_demands(scheduler, "ada", set_deadline(deadline_s, *demands))
+    deadline_s = float(re.search(r"needs? ([0-9.]+) s", refusal.value.message)[1])
+    assert len(admit_demands(scheduler, "ada", set_deadline(deadline_s, *demands))) == len(demands)
+
+
 def list_similar_demands(count):
     demand = replace(build_demand(list_chain_edges(10), remote_count=9, qubit_count=1), local_path_ns=SECOND)
     return [replace(demand, operation_count=demand.operation_count + index) for index in range(count)]

@@ -4,13 +4,15 @@ import copy
 import decimal
 import heapq
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import cache, partial
 from itertools import product
 
 import numpy as np
+from msgspec.structs import replace
 
 from qlease.model.errors import ProgramRefusedError
+from qlease.model.program import Demand
 from qlease.model.time_units import SECOND
 from qlease.protocol.pacing import (
     DEADLINE_SAFETY_FACTOR,
@@ -68,7 +70,7 @@ class DeadlineChecker:
         estimate_time_s = partial(estimate_run_time_s, network, load=Load(network))
         reservations = [self._guard.build_reservation(program, {footprint: 1})]
         if self._exceeds_idle_time(reservations, estimate_time_s, deadline_s):
-            needed_s = self._compute_admitted_deadline_s(reservations, estimate_time_s)
+            needed_s = _round_up(self._compute_min_deadline_s(reservations, estimate_time_s))
             raise ProgramRefusedError(
                 f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the program needs {needed_s:g} s "
                 f"with a safety margin (dependency chain {footprint.chain_s:.3g} s, busiest link "
@@ -87,25 +89,18 @@ class DeadlineChecker:
         reservations = [
             item._replace(alone_s=_sum_times_s(item, estimate_time_s)) for item in self._build_reservations(sequences)
         ]
-        demands, count = dict.fromkeys(program.demand for program in programs), len(programs)
+        demands = dict.fromkeys(program.demand for program in programs)
         waits_s = {demand: sampling.compute_batch_wait_s(programs, demand) for demand in demands}
-        if self._exceeds_idle_time(reservations, estimate_time_s, deadline_s - max(waits_s.values())):
-            needed_s = self._compute_admitted_deadline_s(reservations, estimate_time_s, max(waits_s.values()))
+        wait_s, describe_limit = max(waits_s.values()), partial(self._describe_batch_limit, programs, waits_s)
+        limit = describe_limit(deadline_s)
+        if self._exceeds_idle_time(reservations, estimate_time_s, deadline_s - wait_s) or limit:
+            min_s = max(self._compute_min_deadline_s(reservations, estimate_time_s, wait_s), deadline_s)
+            candidates_s = (_round_up(min_s * 1.25**exponent) for exponent in range(64))
+            needed_s = next((time_s for time_s in candidates_s if not describe_limit(time_s)), _round_up(min_s))
             raise ProgramRefusedError(
-                f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the {count} programs of the batch "
-                f"need {needed_s:g} s with a safety margin"
+                f"deadline_s = {deadline_s:g} cannot be met: on an idle testbed the {len(programs)} programs of the "
+                f"batch need {needed_s:g} s with a safety margin{limit}"
                 f"{self._describe_sampling_remedy(programs, needed_s - deadline_s)}"
-            )
-        for demand, wait_s in waits_s.items():
-            if wait_s > (max_wait_s := sampling.compute_max_wait_s(demand)):
-                raise ProgramRefusedError(
-                    f"deadline_s = {deadline_s:g} cannot be met: the {count} programs of the batch would wait up to "
-                    f"{wait_s:.3g} s for a sampler (limit {max_wait_s:.3g} s); a later deadline_s allows more"
-                )
-        if (window := self._sum_reserved_windows(programs)) > self._max_user_window:
-            raise ProgramRefusedError(
-                f"deadline_s = {deadline_s:g} cannot be met: the {count} programs of the batch would need leases for "
-                f"{window:,} operations at a time (limit {self._max_user_window:,}); a later deadline_s needs fewer"
             )
 
     def check_present_load(
@@ -151,13 +146,14 @@ class DeadlineChecker:
         """Deadlines override fair sharing, so a user's long ones get at most the share beside one other user."""
         user = reservations[0].program.user
         weight = self._table.get_user(user).weight
-        limit, share = weight / (weight + 1), self._compute_reserved_share(reservations)
+        limit, share = self._compute_max_share(user), self._compute_reserved_share(reservations)
         if not share:
             return
         suffix = f"(limit {limit:.1%} at weight {weight:g}); a later deadline_s reserves less"
         if share > limit:
             raise ProgramRefusedError(
-                f"until its deadline the submission would reserve {share:.1%} of the testbed {suffix}"
+                f"until its deadline the submission would reserve {share:.1%} of the testbed {suffix}, "
+                f"and it needs {_round_up(self._compute_reserved_s(reservations) / limit):g} s"
             )
         own = [item for item in self._guard.get_schedule().reservations if item.program.user == user]
         share += sum(self._compute_reserved_share([item]) for item in own)
@@ -165,17 +161,25 @@ class DeadlineChecker:
             detail = f"the long deadlines of user {user} would reserve {share:.1%} of the testbed {suffix}"
             raise build_refusal("quota", detail, min(item.program.remaining_s for item in own))
 
+    def _compute_max_share(self, user: str) -> float:
+        weight = self._table.get_user(user).weight
+        return weight / (weight + 1)
+
     def _compute_reserved_share(self, reservations: list[Reservation]) -> float:
         """Return the mean share of its dominant resource that a long submission needs until its deadline, or 0."""
+        deadline_s = reservations[0].program.demand.deadline_s
+        return 0.0 if deadline_s is None else self._compute_reserved_s(reservations) / deadline_s
+
+    def _compute_reserved_s(self, reservations: list[Reservation]) -> float:
+        """Return for how long a long submission would use all of its dominant resource, or 0 for a short one."""
         times_s = [
             (footprint, count * DEADLINE_SAFETY_FACTOR * footprint.duration_s)
             for item in reservations
             for footprint, count in item.program_counts.items()
         ]
-        deadline_s = reservations[0].program.demand.deadline_s
-        if sum(time_s for _, time_s in times_s) <= LONG_RESERVATION_FACTOR * self._max_backlog_s or deadline_s is None:
+        if sum(time_s for _, time_s in times_s) <= LONG_RESERVATION_FACTOR * self._max_backlog_s:
             return 0.0
-        return sum(self._shares.compute_footprint_share(item) * time_s for item, time_s in times_s) / deadline_s
+        return sum(self._shares.compute_footprint_share(item) * time_s for item, time_s in times_s)
 
     def _check_successor_qubits(self, reservation: Reservation) -> None:
         """The first sequence of a batch may wait, so nothing else has compared its later plans with other deadlines."""
@@ -273,23 +277,35 @@ class DeadlineChecker:
             reservations, lambda footprint: add_network_time_s(self._network, footprint, estimate_time_s(footprint))
         )
 
-    def _compute_admitted_deadline_s(
+    def _compute_min_deadline_s(
         self, reservations: list[Reservation], estimate_time_s: Callable[[Footprint], float], wait_s: float = 0.0
     ) -> float:
-        """Return what an idle cluster admits with its measured round trips, rounded up to three significant digits."""
-        needed_s = wait_s + self._estimate_measured_s(reservations, estimate_time_s)
-        return float(decimal.Context(3, decimal.ROUND_CEILING).create_decimal(needed_s))
+        """Return the least deadline that fits the measured round trips and the user's share on an idle cluster."""
+        share_s = self._compute_reserved_s(reservations) / self._compute_max_share(reservations[0].program.user)
+        return max(wait_s + self._estimate_measured_s(reservations, estimate_time_s), share_s)
 
-    def _sum_reserved_windows(self, programs: list[ScheduledProgram]) -> int:
+    def _describe_batch_limit(
+        self, programs: list[ScheduledProgram], waits_s: dict[Demand, float], deadline_s: float
+    ) -> str:
+        """Return the suffix of a refusal, which is empty unless samplers or leases exclude `deadline_s`."""
+        for demand, wait_s in waits_s.items():
+            if wait_s > (max_wait_s := self._guard.sampling.compute_max_wait_s(replace(demand, deadline_s=deadline_s))):
+                return f"; they would wait up to {wait_s:.3g} s for a sampler (limit {max_wait_s:.3g} s)"
+        window = self._sum_reserved_windows(replace(program.demand, deadline_s=deadline_s) for program in programs)
+        if window > self._max_user_window:
+            return f"; they would need leases for {window:,} operations at a time (limit {self._max_user_window:,})"
+        return ""
+
+    def _sum_reserved_windows(self, demands: Iterable[Demand]) -> int:
         """Return the lease windows that the deadlines need, without those that every program gets."""
         settings = self._network.model.settings
-        windows = (compute_deadline_window(settings, self._network.testbed, program.demand) for program in programs)
+        windows = (compute_deadline_window(settings, self._network.testbed, demand) for demand in demands)
         return sum(window for window in windows if window > settings.lease_window // MIN_WINDOW_DIVISOR)
 
     def _check_lease_windows(self, programs: list[ScheduledProgram]) -> None:
         """A shard never narrows the window that a deadline needs, so admission bounds their sum for each user."""
         settings, testbed, table = self._network.model.settings, self._network.testbed, self._table
-        if not (window := self._sum_reserved_windows(programs)):
+        if not (window := self._sum_reserved_windows(program.demand for program in programs)):
             return
         program = programs[0]
         others = [other for other in table.programs.values() if other.user == program.user]
@@ -349,6 +365,11 @@ class DeadlineChecker:
             count = footprint.demand.remote_operation_count
             duration_s = max(duration_s, min(count * (len(running) + 1), backlog + count) / capacity)
         return duration_s
+
+
+def _round_up(time_s: float) -> float:
+    """Keep three significant digits."""
+    return float(decimal.Context(3, decimal.ROUND_CEILING).create_decimal(time_s))
 
 
 def _list_programs(sequences: Sequence[ProgramSequence]) -> list[ScheduledProgram]:

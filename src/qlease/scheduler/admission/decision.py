@@ -188,11 +188,19 @@ class Admission:
             yield
         sequences = yield from batches.plan_sequences(network, programs, network.data_qubits, idle_plans=idle_plans)
         sequences[:1] = [idle_plans | next(iter(sequences), {})]
-        with _name_program(programs, late_program):
-            # Only the batch's refusal names a deadline that suffices for all programs.
-            self._deadlines.check_idle_batch(batches.build_sequences(programs, sequences, Load(network)), deadline_s)
-            if refusal is not None:
-                raise refusal
+        idle_sequences = batches.build_sequences(programs, sequences, Load(network))
+        try:
+            with _name_program(programs, late_program):
+                # Only the batch's refusal names a deadline that suffices for all programs.
+                self._deadlines.check_idle_batch(idle_sequences, deadline_s)
+                if refusal is not None:
+                    raise refusal
+        except ProgramRefusedError:
+            # No deadline would help a batch that spans regions.
+            if dispatcher.network.is_complete:
+                plans = [plan for sequence in idle_sequences for plan in sequence.list_plans()]
+                self._check_other_regions(plans, None, len(programs))
+            raise
         if not self._table.programs and dispatcher.network.is_complete and not dispatcher.avoided_processors:
             return sequences
         sequences = (yield from dispatcher.plan_batch(programs)) or [{}]
