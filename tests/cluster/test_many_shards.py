@@ -2,7 +2,9 @@
 
 from qlease.cluster.node.standby_connections import list_standby_peers
 from qlease.model.time_units import SECOND
+from qlease.protocol.layout import get_role, get_worker_name
 from qlease.protocol.node import Kind
+from qlease.protocol.relay_choice import list_candidates
 from qlease.raft.health.monitor import MAX_SUSPECT_COUNT
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed, create_cluster, submit_mirror_program, wait_for_results
@@ -87,3 +89,30 @@ def test_many_shards_do_not_probe_a_worker_during_a_short_pause(monkeypatch):
     assert cluster.run_until_done(60 * SECOND)
     assert [list(job.status.counts) for job in jobs] == [[job.expected] for job in jobs]
     assert probe_senders == set()
+
+
+def test_failure_of_the_backbone_needs_no_new_connection_to_a_replica():
+    """Late relays also get queries through the followers, and push their copies to every replica."""
+    layout = build_layout(build_line_testbed(8), 7, True, 2, shard_count=4, relay_count=2, spare_count=1)
+    cluster, connections = SimulatedCluster(layout), set()
+    assert cluster.wait_until_ready()
+    jobs = [submit_mirror_program(cluster, (3, 4), gate_count=200, executions=60) for _ in range(8)]
+    wait_for_results(cluster, jobs[0], 5 * SECOND)
+    relays = list_candidates(layout, layout.controller)
+
+    def record_connection(source, destination, payload):
+        for name, peer in ((source, destination), (destination, source)):
+            if name in (*relays, "spare-0") and get_role(peer) == "ledger":
+                connections.add((name, peer))
+        return payload
+
+    cluster.simulator.interceptor = record_connection
+    cluster.crash_node(get_worker_name(layout.controller))
+    for relay in relays:
+        cluster.simulator.pause_node(relay, SECOND // 2)
+    cluster.simulator.run_for(2 * SECOND)
+    followers = {name for shard in range(layout.shard_count) for name in layout.rank_ledger_replicas(shard)[2:]}
+    assert {name for name, peer in connections if peer in followers} == {*relays, "spare-0"}
+    for name, peer in connections:
+        assert peer in list_standby_peers(layout, name) or name in list_standby_peers(layout, peer)
+    assert not any(list_standby_peers(layout, name) for name in set(layout.list_relays()) - set(relays))

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Final
 
 from qlease.protocol.layout import Layout, get_role
+from qlease.protocol.relay_choice import list_candidates
 from qlease.runtime.network.peers import PeerNetwork
 
 # Below the idle timeouts of connections, and of firewalls and tunnels, which can be 30 s.
@@ -17,13 +18,20 @@ _CANDIDATE_COUNT: Final = 2
 
 
 def list_standby_peers(layout: Layout, name: str) -> list[str]:
-    """Return the nodes that `name` would talk to as a leader, an active scheduler or a worker."""
+    """Return the nodes that `name` would talk to as a leader, an active scheduler or a worker.
+
+    After the failure of the controller that all shards share, every replica may exchange heralds with its relays, and
+    get a heartbeat from its spare.
+    """
     shards = range(layout.shard_count)
     candidates = [replica for shard in shards for replica in layout.rank_ledger_replicas(shard)[:_CANDIDATE_COUNT]]
+    replicas = [replica for shard in shards for replica in layout.list_ledger_replicas(shard)]
     workers = [*layout.list_workers(), *layout.list_spares()]
     match get_role(name):
         case "spare":
-            return [peer for peer in (*workers, *layout.list_relays()) if peer != name]
+            return [peer for peer in (*workers, *layout.list_relays(), *replicas) if peer != name]
+        case "relay" if name in list_candidates(layout, layout.controller):
+            return replicas
         case "ledger" if name in candidates:
             schedulers = [*layout.list_schedulers(), *layout.list_catalog_replicas()]
             return [*workers, *schedulers, *layout.list_gateways(), *layout.list_samplers()]
