@@ -140,6 +140,24 @@ def test_restored_replica_waits_for_a_group_that_was_left_out():
     assert find_restore_problem("ledger-0-c0", groups, {"ledger-0-c0": restored, "catalog-c0": restored}) is None
 
 
+@pytest.mark.parametrize(
+    ("shard_versions", "is_refused"),
+    [((1, 2), False), ((0, 1), False), ((), False), ((2, 2), True), ((1, 3), True), ((0, 3), True)],
+)
+def test_restored_catalog_waits_if_the_backup_of_a_shard_has_a_later_layout(shard_versions, is_refused):
+    group = Group(3).start()
+    group.commit()
+    restore_group(group, back_up_group(group), "a")
+    restored = group.start("a").query_recovery_statuses()["a"]
+    reports = {
+        "catalog-c0": msgspec.structs.replace(restored, layout_versions=(1, 2)),
+        "ledger-0-c0": msgspec.structs.replace(restored, layout_versions=shard_versions),
+    }
+    groups = [[name] for name in reports]
+    assert (find_restore_problem("catalog-c0", groups, reports) is not None) == is_refused
+    assert find_restore_problem("ledger-0-c0", groups, reports) is None
+
+
 @pytest.mark.parametrize("is_same_restore", [False, True])
 def test_restored_replica_that_starts_late_counts_only_the_groups_of_its_own_restore(is_same_restore):
     group = Group(3).start()

@@ -224,7 +224,10 @@ class SharedMessage(Message, frozen=True, tag=21):
 
 
 class RecoveryStatus(msgspec.Struct, frozen=True, kw_only=True):
-    """A replica's disk, for the decisions that no election can make. `committed_at` is in Unix seconds."""
+    """A replica's disk, for the decisions that no election can make. `committed_at` is in Unix seconds.
+
+    `layout_versions` is as in `Recovery`. Release 0.7.0 omits it.
+    """
 
     incarnation: int
     member_id: int
@@ -241,6 +244,7 @@ class RecoveryStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_restarting: bool
     has_leader: bool
     can_write: bool
+    layout_versions: tuple[int, ...] = ()
 
 
 class RecoveryQuery(Message, frozen=True, tag=15):

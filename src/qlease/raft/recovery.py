@@ -10,6 +10,7 @@
 
 import hashlib
 import logging
+import operator
 from collections.abc import Callable, Mapping, Sequence
 from typing import Final
 
@@ -49,6 +50,8 @@ class Recovery:
     def __init__(self, member: Member, leave_history: Callable[[], None]) -> None:
         # The members of each group of the deployment. A restore must include all of them.
         self.groups: Sequence[Sequence[str]] = [member.membership.founding_members]
+        # The `Layout.generation` and `testbed_version` of the data at the start. A shard gets both from the catalog.
+        self.layout_versions: tuple[int, ...] = ()
         # Whether something outside the replica's directory shows that its group has had data.
         self.has_had_data = False
         # Whether the catalog says that the group is being added. Any earlier one of its name is then abandoned.
@@ -178,6 +181,7 @@ class Recovery:
             is_restarting=superblock.start_action is not None,
             has_leader=has_leader,
             can_write=can_write,
+            layout_versions=self.layout_versions,
         )
 
     def list_conflicting_peers(self) -> list[str]:
@@ -283,6 +287,12 @@ def find_restore_problem(
     for group in groups:
         if restored.keys().isdisjoint(group):
             return f"no running replica of {get_group_name(group[0])} was restored with this replica"
+    for peer in sorted(restored.keys() - own_group) if get_group_name(name) == "catalog" else ():
+        if any(map(operator.gt, restored[peer].layout_versions, reports[name].layout_versions)):
+            return (
+                f"the backup of {peer} has a change of the shards, the workers or the testbed that the catalog's "
+                "lacks. Restore a backup of the catalog that was taken after those of the shards"
+            )
     return None
 
 

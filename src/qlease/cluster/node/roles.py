@@ -135,6 +135,9 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
         share_memory(config.cluster_map)
         router = RoutedNode(runner, layout, lambda environment: LedgerService(environment, layout, storage))
         router.node.follow_maps(router.maps)
+        history = router.node.state.layouts.history
+        generation = history.shard_map.generation if history.shard_map else 0
+        router.node.replica.recovery.layout_versions = generation, history.last_version
         router.maps.subscribe(share_memory)
         if layout.settings.feed_forward == "ledger":
             open_herald_log(router.node.heralds, runner, directory)
@@ -161,6 +164,9 @@ def _build_replica(runner: SocketRunner, config: ClusterConfig, directory: Clust
     measure_saturation = SaturationMeter().measure_saturation if has_few_cores else lambda: False
     node = CatalogNode(runner, layout, lambda environment: CatalogService(environment, *arguments, measure_saturation))
     node.node.set_coalescing = partial(_set_coalescing, runner)
+    # A shard gets the next testbed before a change switches, and its generation afterwards.
+    present, target = config.cluster_map.layout, config.cluster_map.target_layout
+    node.node.replica.recovery.layout_versions = present.generation, target.testbed_version
     return node
 
 
