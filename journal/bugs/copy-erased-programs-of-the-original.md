@@ -43,6 +43,8 @@ A log that lacks it has forked, and begins a new instance as a copy does. The nu
 **Cost.** One commit and three requests for each shard every 15 s. An idle cluster now reports a store that is down.
 
 **Open, and not fixable.** If the original has not run since the copy, the clone's disks and the store equal those of a restart, which must erase. The original then finds itself the copy.
+The same holds for an original that has stored no heartbeat since: one that has run for under 15 s and stopped, or an idle one of 0.7.0, which writes nothing to the store. A shorter interval only narrows that time.
+Only a clone that starts within 15 s beside a running original could still be recognized, by the rejected wait.
 
 **Tests.** The three in `tests/archive/test_copies.py` with `exact_clone` or `reverted_machine` in their names; the one for a stopped original is an expected failure.
 

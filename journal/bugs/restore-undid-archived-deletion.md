@@ -39,7 +39,7 @@ A backup from before the first `archive set` named no ancestor, because only the
 A restored or copied shard writes its lineage even without an archive. Rejected: writing it in every new shard, which would not help the backups that exist.
 
 - Cost: after a restore or a forced recovery, earlier programs are unavailable while the store is, until `archive set none`.
-- Open, and not fixable: until `archive set` is repeated, such a backup equals that of a cluster which never had that store, and must serve its programs.
+- Open, and not fixable: until `archive set` is repeated, such a backup equals that of a cluster which never had that store, and must serve its programs. `test_deletion_holds_through_a_backup_from_before_the_archive_until_that_is_set_again` is the expected failure.
 - Tests: `test_restored_cluster_serves_no_inherited_program_until_the_store_has_answered` and the one before it.
 
 ## A program that the restored cluster has archived itself

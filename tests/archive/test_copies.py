@@ -40,6 +40,18 @@ def create_copy(cluster, kind):
     return {"disks": copy_disks(cluster), "directory_id": "copy"}
 
 
+def copy_catalog_disks(cluster):
+    return {name: cluster.disks[name].clone() for name in cluster.groups[0]}
+
+
+def replace_catalog_disks(cluster, disks):
+    for name in disks:
+        cluster.crash_node(name)
+    cluster.disks |= disks
+    for name in disks:
+        cluster.start_node(name)
+
+
 def archive_new_programs(cluster, users):
     jobs = close_programs(cluster, users)
     archive_programs(cluster)
@@ -343,16 +355,12 @@ def test_deletion_holds_for_a_program_that_was_archived_after_the_backup(cluster
         wait_until(cluster, lambda: deleted.id in get_leader(cluster).state.programs)
     else:
         (deleted,) = close_programs(cluster, ["colleague"])
-    copy, catalog_disks = create_copy(cluster, kind), {name: cluster.disks[name].clone() for name in cluster.groups[0]}
+    copy, catalog_disks = create_copy(cluster, kind), copy_catalog_disks(cluster)
     wait_until(cluster, lambda: not get_leader(cluster).state.programs)
     archive_programs(cluster)
     delete_program(cluster, deleted)
     wait_until(cluster, lambda: not is_in_store(cluster, deleted))
-    for name in catalog_disks:
-        cluster.crash_node(name)
-    cluster.disks |= catalog_disks
-    for name in catalog_disks:
-        cluster.start_node(name)
+    replace_catalog_disks(cluster, catalog_disks)
     run_from_disks(cluster, duration_s=10 if is_running else 1, **copy)
     assert_is_deleted(cluster, deleted)
     assert harness.list_ids(cluster) == [kept.id] and not is_in_store(cluster, deleted)
@@ -460,6 +468,17 @@ def test_deletion_holds_through_a_backup_from_before_the_archive_once_that_is_se
     backup = harness.back_up_shard(cluster)
     archive_programs(cluster)
     delete_program(cluster, deleted)
+    run_from_disks(cluster, backup, 5)
+    assert harness.list_ids(cluster) == [kept.id]
+
+
+@expect_failure("the backup equals that of a cluster without an archive", "list_ids")
+def test_deletion_holds_through_a_backup_from_before_the_archive_until_that_is_set_again(cluster):
+    deleted, kept = close_programs(cluster, ["researcher"] * 2)
+    backup, catalog_disks = harness.back_up_shard(cluster), copy_catalog_disks(cluster)
+    archive_programs(cluster)
+    delete_program(cluster, deleted)
+    replace_catalog_disks(cluster, catalog_disks)
     run_from_disks(cluster, backup, 5)
     assert harness.list_ids(cluster) == [kept.id]
 
@@ -592,10 +611,13 @@ def test_deletion_holds_through_a_backup_of_a_deployment_whose_leader_has_a_newe
     assert harness.list_ids(cluster) == [kept.id]
 
 
-@pytest.mark.parametrize(
-    "has_taken_over",
-    [True, pytest.param(False, marks=expect_failure("an upgraded original equals an upgraded copy", "list_ids"))],
-)
+TAKE_OVER_CASES = [
+    True,
+    pytest.param(False, marks=expect_failure("an upgraded original equals an upgraded copy", "list_ids")),
+]
+
+
+@pytest.mark.parametrize("has_taken_over", TAKE_OVER_CASES)
 def test_deletion_in_an_upgraded_deployment_holds_through_a_backup_of_release_0_7(cluster, has_taken_over):
     (job,), disks = convert_to_release_0_7(cluster, ["researcher"])
     backup = harness.back_up_shard(cluster)
@@ -625,10 +647,29 @@ def test_second_url_of_a_store_does_not_make_a_clone(cluster, is_alias):
     assert harness.get_status(cluster).unerased_count == 0
 
 
+def create_cluster_before_upgrade():
+    layout = build_layout(build_line_testbed(4), 2, coordinator_count=3, protocol_version=RELEASE_0_8_VERSION - 1)
+    return SimulatedCluster(layout, 0)
+
+
+@pytest.mark.parametrize("has_taken_over", TAKE_OVER_CASES)
+def test_deletion_in_an_upgraded_deployment_holds_through_a_backup_from_during_the_upgrade(has_taken_over):
+    with harness.use_small_limits():
+        (job,), disks = convert_to_release_0_7(cluster := create_cluster_before_upgrade(), ["researcher"])
+        run_deployment(cluster, disks, 2)
+        backup = harness.back_up_shard(cluster)
+        # The next leader's host was upgraded later, so it begins an instance that the backup does not name.
+        run_deployment(cluster, copy_disks(cluster), 2)
+        delete_program(cluster, job)
+        if has_taken_over:
+            harness.take_over(cluster)
+        run_deployment(cluster, backup, 2)
+        assert harness.list_ids(cluster) == []
+
+
 def test_deletion_in_a_copy_made_after_a_rollback_does_not_reach_the_upgraded_original():
     with harness.use_small_limits():
-        layout = build_layout(build_line_testbed(4), 2, coordinator_count=3, protocol_version=RELEASE_0_8_VERSION - 1)
-        cluster = SimulatedCluster(layout, 0)
+        cluster = create_cluster_before_upgrade()
         (job,), disks = convert_to_release_0_7(cluster, ["researcher"])
         # This run registers an instance, which stays in the log after the rollback.
         run_deployment(cluster, disks, 2)
