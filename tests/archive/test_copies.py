@@ -678,3 +678,19 @@ def test_deletion_in_a_copy_made_after_a_rollback_does_not_reach_the_upgraded_or
         delete_program(cluster, job)
         run_deployment(cluster, original, 5)
         assert harness.list_ids(cluster) == [job.id] and is_in_store(cluster, job)
+
+
+@pytest.mark.parametrize(("is_restored", "leader_count"), [(False, 1), (False, 2), (True, 1), (True, 2)])
+def test_leader_that_was_upgraded_later_needs_the_store_only_after_a_restore(is_restored, leader_count):
+    with harness.use_small_limits():
+        convert_to_release_0_7(cluster := create_cluster_before_upgrade(), ["researcher"])
+        harness.set_archive(cluster, after_s=3600)
+        cluster.simulator.run_for(2 * SECOND)
+        (job,) = close_programs(cluster, ["researcher"])
+        run_deployment(cluster, copy_disks(cluster), 3)
+        cluster.object_store.failure_probability = 1
+        run_deployment(cluster, harness.back_up_shard(cluster) if is_restored else copy_disks(cluster), 2)
+        for _ in range(leader_count - 1):
+            run_deployment(cluster, copy_disks(cluster), 2)
+        with pytest.raises(UnavailableError, match="were deleted") if is_restored else contextlib.nullcontext():
+            assert call_shard(cluster, api.GetProgram(job.id, None), ProgramStatus).state == "completed"
