@@ -180,22 +180,20 @@ def test_open_window_does_not_limit_a_program_with_a_deadline(monkeypatch):
         assert is_limited == (program.compiled.demand.deadline_s is None)
 
 
-def test_failed_controller_of_many_shards_needs_no_new_connection_to_a_relay(monkeypatch):
-    cluster, paths = create_cluster(monkeypatch, shard_count=16), set()
+def test_many_shards_query_the_relays_of_a_failed_controller_without_detours(monkeypatch):
+    cluster, kinds = create_cluster(monkeypatch, shard_count=16), set()
     auditor = SimulatedAuditor(cluster)
 
-    def record_path(source, destination, payload):
-        if payload[0] in (Kind.HERALD_QUERY, Kind.HERALD_DETOUR):
-            paths.add((source, destination))
+    def record_kind(source, destination, payload):
+        kinds.add(payload[0])
         return payload
 
-    cluster.simulator.interceptor = record_path
+    cluster.simulator.interceptor = record_kind
     start_long_programs(cluster)
     cluster.simulator.run_for(3500 * MILLISECOND)
-    open_paths = set(paths)
     cluster.crash_node("worker-0")
     cluster.simulator.run_for(SECOND)
-    assert open_paths and paths == open_paths
+    assert Kind.HERALD_QUERY in kinds and Kind.HERALD_DETOUR not in kinds
     cluster.start_node("worker-0")
     for job in cluster.jobs:
         cluster.cancel(job)

@@ -58,10 +58,8 @@ _REPEAT_INTERVAL_PER_SHARD_NS: Final = 7 * MILLISECOND
 _SCHEDULE_LIFETIME_NS: Final = SECOND
 # The interval between the queries for the open runs of finished programs.
 _CLOSING_INTERVAL_NS: Final = SECOND
-# With this many shards, a relay would need too long for their TLS handshakes when a controller that they share fails.
+# With this many shards, a detour goes only to a relay that has not confirmed the last query.
 _MIN_CONNECTED_SHARD_COUNT: Final = 16
-# Half of the time after which an idle connection closes.
-_CONTACT_INTERVAL_NS: Final = 60 * SECOND
 
 
 @dataclass(slots=True)
@@ -106,7 +104,6 @@ class HeraldRecovery:
         self._answer_due_ns: dict[tuple[str, int], int] = {}
         # By holder, the latest `HeraldConfirmation.before_us`, for any controller.
         self._answered_us = Counter[str]()
-        self._contacted_us = Counter[str]()
         self._detour_counts: Counter[str] = Counter()
         # By incarnation, the numbers of the heralds that are listed or that this term has queued.
         self._known_numbers: defaultdict[int, list[int]] = defaultdict(list)
@@ -170,19 +167,6 @@ class HeraldRecovery:
         if now_us >= self._closing_due_us and self._state.layout.protocol_version >= RELEASE_0_8_VERSION:
             self._closing_due_us = now_us + _CLOSING_INTERVAL_NS // 1000
             self._close_finished_runs(now_us)
-
-    def connect_to_next_holder(self, now_us: int) -> None:
-        """Keep a connection open to each relay of the controller that all shards share, with an empty query."""
-        layout = self._state.layout
-        if layout.shard_count < _MIN_CONNECTED_SHARD_COUNT or layout.controller is None:
-            return
-        groups = self._list_holder_groups(layout.controller)
-        for holder in (name for group in groups for name in group if name != self._environment.name):
-            if now_us - self._contacted_us[holder] > _CONTACT_INTERVAL_NS // 1000:
-                self._contacted_us[holder] = now_us
-                query = HeraldQuery(self._state.shard, 0, {}, {})
-                self._environment.send(holder, encode_payload(Kind.HERALD_QUERY, query))
-                return
 
     def query_late_controllers(self, now_us: int) -> bool:
         """Ask for every herald that a controller has not reported by `now_us`, and return whether there may be any."""
@@ -257,7 +241,7 @@ class HeraldRecovery:
             query.sealed_us = max(now_us - compute_timeouts(state.testbed, state.layout.settings).sweep_ns // 1000, 0)
         schedule, direct_holders = self._schedules.get(worker), set[str]()
         if query.term is not None and schedule is not None and state.layout.shard_count >= _MIN_CONNECTED_SHARD_COUNT:
-            # A detour may need a new connection, so it goes only to a relay that has not confirmed the last query.
+            # All shards may be querying the same relays, and a detour costs those a second query and response.
             holders = set[str]().union(*self._list_holder_groups(worker))
             direct_holders = {name for name in holders if self._answered_us[name] >= schedule.queried_us}
             schedule.queried_us = now_us

@@ -395,7 +395,6 @@ class LeaseService:
         if now_ns >= self._stall_check_ns:
             self._stall_check_ns = now_ns + STALL_CHECK_INTERVAL_NS
             self._update_pacing()
-            self.recovery.connect_to_next_holder(log_time_us)
             live_programs, now_us = state.live_runs.values(), state.record.time_us
             busy_runs = self.list_busy_runs()
             if runs := self._stall_guard.list_waiting_runs(live_programs, busy_runs, now_us, state.stall_timeout_us):
