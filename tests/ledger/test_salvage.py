@@ -181,12 +181,12 @@ def test_program_that_had_just_finished_fails_with_a_reason(cluster, source):
 
 
 def finish_beside_dead_workers(cluster):
-    """Return a program that has finished 20 s ago, and stays in memory because its workers and a relay are down."""
+    """Return a program that has finished 20 s ago, and stays in memory because its workers did not close its run."""
     job = submit_mirror_program(cluster)
     assert cluster.simulator.wait_until(lambda: job.status, 5 * SECOND)
     program = get_state(cluster).programs[job.id]
     assert cluster.simulator.wait_until(lambda: program.record.operations_finished_us, 5 * SECOND)
-    for name in (*cluster.layout.list_workers(), cluster.layout.list_relays()[0]):
+    for name in cluster.layout.list_workers():
         cluster.crash_node(name)
     cluster.simulator.run_for(20 * SECOND)
     assert cluster.get_status(job).state == "completed" and job.id in get_state(cluster).programs

@@ -8,7 +8,6 @@ from qlease.model.program import ProgramStatus
 from qlease.model.settings import Settings
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.ledger_api import CancelProgram
-from qlease.protocol.relay_choice import list_candidates
 from qlease.protocol.versions import FIRST_GATED_VERSION, RELEASE_0_8_VERSION
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
@@ -211,39 +210,3 @@ def test_finished_program_of_a_lost_controller_waits_only_for_a_relay_majority(
 ):
     cluster, job, _ = cancel_without_controller(monkeypatch, relay_count, protocol_version)
     assert is_in_memory(cluster, job) == is_kept
-
-
-@pytest.mark.parametrize("inject_fault", [crash_worker, restart_worker, isolate_worker, separate_from_shard])
-def test_finished_program_of_a_lost_controller_closes_once_all_relays_have_answered(inject_fault):
-    cluster = create_cluster(worker_count=4)
-    job = submit_mirror_program(cluster, (1, 2) * 4, gate_count=400)
-    wait_for_results(cluster, job, 5 * SECOND)
-    wait_for_herald(cluster)
-    end_fault = inject_fault(cluster, CONTROLLER)
-    cluster.call(cluster.groups[1], CancelProgram(job.id, None), ProgramStatus)
-    cluster.simulator.run_for(5 * SECOND)
-    assert not is_in_memory(cluster, job)
-    end_fault()
-    cluster.simulator.run_for(2 * SECOND)
-    assert list_unlisted_heralds(cluster, job) == []
-
-
-def test_finished_program_stays_open_while_the_relay_with_its_only_copies_is_cut_off():
-    """The last relay gets no copy, and the second loses its disk. These two are a majority, and both answer."""
-    cluster = create_cluster(worker_count=4)
-    simulator, job = cluster.simulator, submit_mirror_program(cluster, (1, 2) * 4, gate_count=400)
-    first, second, last = list_candidates(cluster.layout, 0)
-    wait_for_results(cluster, job, 5 * SECOND)
-    simulator.partition_network([CONTROLLER], [last, *cluster.groups[1]])
-    end_partition = simulator.partition_network([first], cluster.groups[1])
-    wait_for_herald(cluster)
-    simulator.run_for(100 * MILLISECOND)
-    cluster.crash_node(CONTROLLER)
-    del cluster.herald_disks[second]
-    restart_worker(cluster, second)
-    cluster.call(cluster.groups[1], CancelProgram(job.id, None), ProgramStatus)
-    simulator.run_for(10 * SECOND)
-    assert list_unlisted_heralds(cluster, job)
-    end_partition()
-    simulator.run_for(3 * SECOND)
-    assert list_unlisted_heralds(cluster, job) == [] and not is_in_memory(cluster, job)

@@ -179,7 +179,7 @@ class LedgerService(ReplicatedService):
         timeouts = compute_timeouts(self.state.testbed, self.state.layout.settings)
         self.replica.election_timeout_ns, self.replica.max_load_grace_ns = timeouts.election_ns, timeouts.max_grace_ns
         if self._leases is not None:
-            self._leases.recovery.set_layouts(cluster_map.list_layouts())
+            self._leases.recovery.layouts = cluster_map.list_layouts()
 
     def _confirm_map(self, cluster_map: ClusterMap) -> None:
         self._is_map_confirmed = True
@@ -207,7 +207,7 @@ class LedgerService(ReplicatedService):
 
     def _propose_map(self) -> None:
         assert self._leases is not None
-        self._leases.recovery.set_layouts(self._map.list_layouts() if self._map.version else [self.state.layout])
+        self._leases.recovery.layouts = self._map.list_layouts() if self._map.version else [self.state.layout]
         if self._is_map_confirmed and self._has_uncommitted_map() and not self._has_abandoned_data():
             self._leases.batcher.propose_reports()
             self.replica.propose(encode_command(extract_shard_map(self._map.layout, self._map.credential_version)))

@@ -56,7 +56,7 @@ MAX_REPEAT_INTERVAL_NS: Final = 250 * MILLISECOND
 _REPEAT_INTERVAL_PER_SHARD_NS: Final = 7 * MILLISECOND
 # A controller that is late again within this time counts as having stayed late.
 _SCHEDULE_LIFETIME_NS: Final = SECOND
-# The interval between the queries for the open runs of finished programs.
+# The interval between the queries for finished programs that are past their herald deadline.
 _CLOSING_INTERVAL_NS: Final = SECOND
 # With this many shards, a detour goes only to a relay that has not confirmed the last query.
 _MIN_CONNECTED_SHARD_COUNT: Final = 16
@@ -95,9 +95,7 @@ class HeraldRecovery:
         self._term = term
         self._check_due_us = self._closing_due_us = self._sweep_us = 0
         # During a change of the cluster map, the copies may be where either layout sends them.
-        self._layouts = [state.layout]
-        # Only this leader has leased the runs from this number on, and only the relays of `_layouts` have their copies.
-        self._first_run = state.next_run
+        self.layouts = [state.layout]
         self._holder_groups: dict[int, tuple[list[Layout], list[list[str]]]] = {}
         self._schedules: dict[int, _QuerySchedule] = {}
         # By holder and incarnation, the time before which no push is answered.
@@ -117,10 +115,6 @@ class HeraldRecovery:
         self._closing_confirmations: dict[int, Counter[str]] = {}
         # By incarnation and holder, the latest confirmation that has a coverage.
         self._covering_confirmations: dict[int, dict[str, HeraldConfirmation]] = {}
-
-    def set_layouts(self, layouts: list[Layout]) -> None:
-        if layouts != self._layouts:
-            self._layouts, self._first_run = layouts, self._state.next_run
 
     def record_report(self, worker: int, payload: bytes, now_us: int) -> None:
         """Note how far the heralds of `worker` are complete with this report, which the leader has queued."""
@@ -176,31 +170,23 @@ class HeraldRecovery:
         return bool(workers)
 
     def _close_finished_runs(self, now_us: int) -> None:
-        """Propose `CloseRuns` for the open runs of finished programs, or query for the missing confirmations.
+        """Propose `CloseRuns` for the open runs past their herald deadline, or query for the missing confirmations.
 
-        A run may belong to any remembered incarnation of a controller, so the relays must confirm each. A majority may
-        include a relay that has lost its disk, so it suffices only after the herald deadline. All relays suffice once
-        the run's last lease has expired and its last copy is stored.
+        A run may belong to any remembered incarnation of a controller, so each needs a majority of the relays.
         """
         state, controllers = self._state, self._list_controllers() & self._state.record.workers.keys()
         closed_runs, unconfirmed = [], set[tuple[int, int]]()
-        timeouts = compute_timeouts(state.testbed, state.layout.settings)
         for program in state.record.programs.values():
             if program.finished_us is None:
                 continue
-            deadline_us = state.compute_herald_deadline_us(program.finished_us)
-            first_run, compute_confirmed_us = 0, self._compute_majority_us
-            if now_us <= deadline_us:
-                deadline_us = program.finished_us + (timeouts.lease_ns + timeouts.sweep_ns) // 1000
-                first_run, compute_confirmed_us = self._first_run, self._compute_unanimous_us
+            if now_us <= (deadline_us := state.compute_herald_deadline_us(program.finished_us)):
+                continue
             for number, run in program.runs.items():
-                if now_us <= deadline_us or number < first_run:
-                    continue
                 missing = {
                     (worker, incarnation)
                     for worker in controllers.intersection(run.open_workers)
                     for incarnation in state.record.workers[worker].sequences
-                    if compute_confirmed_us(worker, self._closing_confirmations.get(incarnation, Counter()))
+                    if self._compute_majority_us(worker, self._closing_confirmations.get(incarnation, Counter()))
                     < deadline_us
                 }
                 unconfirmed |= missing
@@ -342,10 +328,6 @@ class HeraldRecovery:
         times_us = (sorted(confirmed_us[name] for name in group) for group in self._list_holder_groups(worker))
         return min((items[-count_majority(len(items))] for items in times_us), default=0)
 
-    def _compute_unanimous_us(self, worker: int, confirmed_us: Counter[str]) -> int:
-        """Like `_compute_majority_us`, for all relays."""
-        return min((confirmed_us[name] for group in self._list_holder_groups(worker) for name in group), default=0)
-
     def _propose_copies(self, copies: list[HeraldCopy]) -> None:
         """Propose the unknown heralds of one incarnation's copies. They overtake a backlog of reports."""
         command = ListHeralds(copies[0].worker, copies[0].incarnation, [], b"")
@@ -401,14 +383,14 @@ class HeraldRecovery:
         return late_workers & self._list_controllers()
 
     def _list_controllers(self) -> set[int]:
-        workers = (item for layout in self._layouts for item in (layout.controller, *layout.regional_controllers))
+        workers = (item for layout in self.layouts for item in (layout.controller, *layout.regional_controllers))
         return {worker for worker in workers if worker is not None}
 
     def _list_holder_groups(self, worker: int) -> list[list[str]]:
-        """Return the relays of `worker` in each of `_layouts`. Finding them takes longer than handling a response."""
-        if (cached := self._holder_groups.get(worker)) is None or cached[0] is not self._layouts:
-            groups = [list_candidates(layout, worker) for layout in self._layouts if worker < layout.worker_count]
-            cached = self._holder_groups[worker] = self._layouts, groups
+        """Return the relays of `worker` in each of `layouts`. Finding them takes longer than handling a response."""
+        if (cached := self._holder_groups.get(worker)) is None or cached[0] is not self.layouts:
+            groups = [list_candidates(layout, worker) for layout in self.layouts if worker < layout.worker_count]
+            cached = self._holder_groups[worker] = self.layouts, groups
         return cached[1]
 
     def _merge_numbers(self, worker: int, incarnation: int) -> list[int]:

@@ -17,7 +17,7 @@ from qlease.protocol.program_codec import SOURCE_SECTION
 from qlease.protocol.versions import RELEASE_0_8_VERSION
 
 # A finished program stays in memory for late heralds, and much longer if a worker may still hold some.
-# From protocol version 10 on, the longer timeout only lets a majority of the relays suffice for a `CloseRuns`.
+# From protocol version 10 on, the longer timeout only starts the queries that precede a `CloseRuns`.
 LINGER_NS = 2 * SECOND
 OPEN_WORKER_LINGER_NS = 120 * SECOND
 REMEMBERED_CLOSED_COUNT = 1024
