@@ -4,12 +4,13 @@ import itertools
 
 import pytest
 
+from qlease.catalog.regional.messages import SyncRegion
 from qlease.model.settings import Settings
 from qlease.model.time_units import SECOND
 from qlease.protocol.layout import get_coordinator
 from qlease.protocol.node import Kind
 from qlease.protocol.versions import FIRST_GATED_VERSION, RELEASE_0_8_VERSION
-from qlease.runtime.rpc.requests import decode_forwarded
+from qlease.runtime.rpc.requests import decode_forwarded, encode_forwarded, encode_request
 from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from qlease.verify.simulation.audit import SimulatedAuditor
 from qlease.verify.simulation.gateway import SimulatedGateway
@@ -187,3 +188,14 @@ def test_gateway_that_reaches_no_scheduler_of_a_region_submits_to_it_through_the
     cluster.simulator.interceptor = record_request
     assert cluster.submit_now(build_program((0, 1))).status and set(request_kinds) == {("gateway", "scheduler")}
     cluster.finish_programs()
+
+
+def test_request_from_a_proxy_that_is_no_member_keeps_its_caller():
+    cluster, sent = RegionalCluster(), []
+    assert cluster.wait_until_ready()
+    leader, caller = cluster.find_leader(cluster.groups[0]), cluster.layout.list_schedulers()[0]
+    cluster.simulator.interceptor = lambda _, destination, payload: sent.append((destination, payload))
+    request = encode_request(1, SyncRegion(session=1, layout_digest=0))
+    cluster.simulator.get_node(leader).handle_message("catalog-c0r1", encode_forwarded(caller, request))
+    cluster.simulator.run_for(SECOND // 100)
+    assert [decode_forwarded(payload).caller for name, payload in sent if name == "catalog-c0r1"] == [caller]

@@ -223,7 +223,8 @@ class ReplicatedService:
             self.environment.send(forwarded.caller, forwarded.payload)
         elif forwarded.destination is not None:
             self.environment.send(forwarded.destination, encode_forwarded(forwarded.caller, forwarded.payload))
-        elif sender in self.replica.peers:
+        elif sender != forwarded.caller or sender in self.replica.peers:
+            # During a change of members, the proxy may be a replica that this one does not list.
             self.reachability.record_forwarded_request()
             self._accept_request(forwarded.caller, forwarded.payload, sender)
         elif leader in self.replica.peers:
