@@ -156,6 +156,7 @@ class SimulatedCluster:
         # The disk that each replica's next process opens.
         self.disks = {name: MemoryDisk() for group in self.groups for name in group}
         # The same for the copies of heralds, by relay.
+        self.abandoned_history_ids: set[int] = set()
         self.herald_disks: defaultdict[str, MemoryDisk] = defaultdict(MemoryDisk)
         # By replica or relay: the time that each disk job takes beyond `sync_ns`, and when its last stalled job ends.
         self.disk_delays_ns: Counter[str] = Counter()
@@ -242,7 +243,9 @@ class SimulatedCluster:
         return bool(node and node.replica.is_voter)
 
     def can_write(self, name: str) -> bool:
-        """Return whether the replica runs, and its disk is neither full nor stalled."""
+        """Return whether the replica runs, and its disk is neither full, stalled nor of an abandoned history."""
+        if (node := self.simulator.get_node(name)) and node.storage.superblock.history_id in self.abandoned_history_ids:
+            return False
         is_stalled = self.disk_delays_ns[name] > MAX_HEALTHY_DELAY_NS or self._stall_ends_ns.get(name, 0) > self.time_ns
         return self.simulator.is_running(name) and not self.disks[name].is_full and not is_stalled
 

@@ -75,6 +75,8 @@ class SimulatedRestore:
         self._history = history
         self._random = random
         injector.record_event("restore", f"version {history.backup_map.version} of {self._abandoned_map.version}")
+        superblocks = map(load_superblock, history.cluster.disks.values())
+        cluster.abandoned_history_ids = {superblock.history_id for superblock in superblocks} - {NO_HISTORY}
         cluster.restart_with_map(replace(history.backup_map, history_id=random.getrandbits(62)))
         for name, backup in history.backup_disks.items():
             cluster.crash_node(name)
@@ -117,7 +119,7 @@ class SimulatedRestore:
     def _empty_abandoned_disks(self) -> None:
         """Do what the wait reason of such a replica asks for."""
         cluster = self._cluster
-        history_ids = {load_superblock(disk).history_id for disk in self._history.cluster.disks.values()} - {NO_HISTORY}
+        history_ids = cluster.abandoned_history_ids
         for name in [name for name, disk in cluster.disks.items() if load_superblock(disk).history_id in history_ids]:
             start_node = self._injector.replace_disks([name], {})
             cluster.disks[name] = MemoryDisk()
