@@ -521,3 +521,26 @@ def test_executions_cover_the_scatter_of_repeated_attempts(keys, swapping, setti
     waits_s = (results["measured_at"] - results["ready_at"]).dropna()
     program = compile_submission(Submission(BELL, **options), Testbed(spec), CompileContext(settings))
     assert 0.8 < program.demand.default_executions.shot_correlation / (waits_s.var() / waits_s.mean()) < 2.5
+
+
+@pytest.mark.parametrize(
+    ("hop_count", "statements", "keys"),
+    [
+        (1, "delay[31ms] q; cx q[0], q[1];", {"communication_qubits": 4}),
+        (2, "delay[28ms] q; cx q[0], q[1];", {"communication_qubits": 4}),
+        (3, "delay[5ms] q; cx q[0], q[1];" * 3, {"communication_qubits": 2, "swap_success_probability": 0.5}),
+    ],
+    ids=["end of the window", "end of the window of two hops", "failed swaps"],
+)
+def test_executions_cover_the_ages_of_pooled_pairs(hop_count, statements, keys):
+    """The links are fast, but a gate gets a spare of any age up to its window."""
+    keys = {"success_probability": 0.3, "memory_loss_probability": 0.3, "coordinator_round_trip_ms": (4, 4), **keys}
+    spec = TestbedSpec(hop_count + 1, LINE.links[:hop_count], **keys)
+    settings = Settings(policy="reserve-after-herald")
+    source, options = f"{HEADER} {statements} c = measure q;", {"partition": (0, hop_count), "pinned": True}
+    with mock.patch("qlease.compiler.executions.count_executions", return_value=40):
+        job = VirtualCluster(spec, settings=settings, seed=1).submit(source, optimize=False, **options)
+    fidelities = job.fetch_results().dropna(subset="fidelity").groupby("operation")["fidelity"]
+    correlation = (fidelities.var() / fidelities.mean() / (1 - fidelities.mean())).max()
+    program = compile_submission(Submission(source, optimize=False, **options), Testbed(spec), CompileContext(settings))
+    assert 1 < program.demand.default_executions.shot_correlation / correlation < 50

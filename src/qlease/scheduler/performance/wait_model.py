@@ -51,9 +51,10 @@ def estimate_shot_correlation(
     # Given an exponential wait, the errors have a Poisson distribution. If their mean is m, the squared maximal
     # correlation of the two is m / (1 + m), and independent waits together have the largest of their values.
     error_count = idle_error_rate * _estimate_wait_dispersion_ns(links, routes, settings)
-    storage_correlation = _estimate_storage_correlation(
-        links, hop_count, routes.round_count, testbed, decay, settings.is_pooling
-    )
+    terms_ns = _list_storage_times_ns(links, hop_count, routes.round_count, testbed, settings.is_pooling)
+    if settings.is_pooling:
+        terms_ns.append(2 * hop_count * _estimate_spare_age_deviation_ns(demand, links, routes, testbed))
+    storage_correlation = _estimate_storage_correlation(links, hop_count, routes.round_count, terms_ns, decay)
     storage_correlation *= _estimate_queue_factor(demand, routes, testbed, settings)
     choice_correlation = max((_estimate_choice_correlation(edge, testbed, decay) for edge in routes.edges), default=0)
     return min(error_count / (1 + error_count) + storage_correlation + choice_correlation, 1.0)
@@ -112,17 +113,40 @@ def _list_storage_times_ns(
     scale_ns = min(scale_ns, testbed.lifetime_ns)
     # While `count` pairs wait with both halves, the next of the other hops heralds after an exponential time.
     terms_ns = [2 * count * scale_ns / (hop_count - count) for count in range(1, hop_count)]
-    # The age of a hop's spare, which has two halves, varies by about one generation time.
+    # The birth of a hop's spare, which has two halves, varies by about one generation time.
     terms_ns += [2 * scale_ns] * hop_count * is_pooling
     # A kept input waits with both halves for the other, which has half of the hop's pairs.
     return terms_ns + [scale_ns] * hop_count * (round_count > 0)
 
 
-def _estimate_storage_correlation(
-    links: Sequence[LinkSpec], hop_count: int, round_count: int, testbed: Testbed, decay: _PairDecay, is_pooling: bool
+def _estimate_spare_age_deviation_ns(
+    demand: Demand, links: Sequence[LinkSpec], routes: RouteSet, testbed: Testbed
 ) -> float:
-    """Return the correlation of one remote gate's pair error."""
-    if not any(terms_ns := _list_storage_times_ns(links, hop_count, round_count, testbed, is_pooling)):
+    """Return an upper bound of the standard deviation of a spare's age at its use: half of the range of that age.
+
+    A link replaces a spare at the end of its window. So the smallest variation of a gate's start time can select
+    either the oldest or the newest spare, on all hops at once.
+    """
+    has_failing_swaps = any(
+        testbed.processors[index].swap_success_probability < 1
+        for edge in routes.edges
+        for route in edge
+        for index in route[1:-1]
+    )
+    if not has_failing_swaps and not any(map(_compute_generation_variance, links)):
+        return 0.0
+    max_age_ns = max((profile.window_ns for profile in routes.profiles), default=testbed.lifetime_ns)
+    if demand.remote_operation_count == 1 and not demand.signal_edges and not has_failing_swaps:
+        # An execution starts without spares, and only local operations precede this attempt.
+        max_age_ns = min(max_age_ns, demand.local_path_ns)
+    return max(max_age_ns, 0) / 2
+
+
+def _estimate_storage_correlation(
+    links: Sequence[LinkSpec], hop_count: int, round_count: int, terms_ns: Sequence[float], decay: _PairDecay
+) -> float:
+    """Return the correlation of one remote gate's pair error. `terms_ns` are the deviations of its storage time."""
+    if not any(terms_ns):
         return 0.0
     # Purification may leave storage as the only source of an error.
     fidelities = [1.0 if round_count else max(map(decay.get_initial_fidelity, links))] * hop_count
