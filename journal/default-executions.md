@@ -35,7 +35,7 @@ execution and from the first ratio.
    the recorded run, and would ignore contention, which is what the testbed is for.
 4. **A bound on r for every statistic**, chosen. Bits depend on waits only through errors, so the maximal correlation of waits and errors
    bounds r. For an exponential wait with a mean of m errors that is m / (1 + m). It is the same for sums of such waits, and for many
-   independent ones, so the depth of a circuit does not matter. Only the number of qubits that one wait delays does.
+   independent ones, so I took the depth of a circuit not to matter, but only the number of qubits that one wait delays. That [was wrong](bugs/wait-at-a-join.md) where two chains join.
 
 The price is the gap to the last column, a factor of 2 to over 100. The parity's variance is mostly that of the pair's initial error. A qubit that only
 idles has no such floor, and the compiler cannot know which outcome will be published. The bound is a model where waits are not independent

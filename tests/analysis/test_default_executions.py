@@ -544,3 +544,51 @@ def test_executions_cover_the_ages_of_pooled_pairs(hop_count, statements, keys):
     correlation = (fidelities.var() / fidelities.mean() / (1 - fidelities.mean())).max()
     program = compile_submission(Submission(source, optimize=False, **options), Testbed(spec), CompileContext(settings))
     assert 1 < program.demand.default_executions.shot_correlation / correlation < 50
+
+
+CHAIN, OTHER_CHAIN = "cz q[0], q[1];" * 100, "cz q[2], q[3];" * 100
+JOIN_TESTBED = replace(LINE, memory_coherence_ms=800, t1_ms=1000)
+JOIN_OPTIONS = {"partition": (0, 1, 1, 2), "pinned": True, "optimize": False}
+
+
+def build_join_source(statements):
+    return f'OPENQASM 3; include "stdgates.inc"; qubit[4] q; bit b; bit c; {statements} c = measure q[1];'
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        f"{CHAIN} {OTHER_CHAIN} x q[1]; cz q[1], q[2];",
+        f"{CHAIN} {OTHER_CHAIN} b = measure q[2]; x q[1]; if (b) z q[1];",
+        f"delay[230ms] q[1]; {OTHER_CHAIN} x q[1]; cz q[1], q[2];",
+    ],
+    ids=["two chains", "measured bit", "chain and delay"],
+)
+def test_executions_cover_the_wait_at_a_join(statements):
+    """The measured qubit decays at 1 / T1 from its `x` until the other chain has ended."""
+    source = build_join_source(statements)
+    with mock.patch("qlease.compiler.executions.count_executions", return_value=30):
+        results = VirtualCluster(JOIN_TESTBED, seed=1).submit(source, **JOIN_OPTIONS).fetch_results()
+    times = results.pivot(index="execution", columns="operation", values="executed_at")
+    decay_probabilities = 1 - np.exp(times.iloc[:, -3] - times.iloc[:, -1])
+    correlation = decay_probabilities.var() / decay_probabilities.mean() / (1 - decay_probabilities.mean())
+    program = compile_source(source, JOIN_TESTBED, **JOIN_OPTIONS)
+    assert 1 < program.demand.default_executions.shot_correlation / correlation < 10
+
+
+@pytest.mark.parametrize(
+    ("statements", "expected_count"),
+    [
+        (CHAIN, 0),
+        (f"{CHAIN} cz q[1], q[2];", 0),
+        (f"{CHAIN} {OTHER_CHAIN} cz q[1], q[2];", 200),
+        ("cz q[0], q[1]; cz q[2], q[3]; cz q[1], q[2];" * 100, 2),
+        ("cz q[0], q[1]; delay[50ms] q[0]; delay[50ms] q[1];" * 100, 0),
+        (f"{CHAIN} cz q[0], q[3]; cz q[1], q[2]; cz q[2], q[3];", 0),
+        (f"{CHAIN} b = measure q[0]; if (b) z q[1];", 0),
+    ],
+    ids=["one chain", "fresh qubit", "two chains", "layers", "delays", "indirect ancestor", "measured partner"],
+)
+def test_join_counts_only_the_waits_since_a_common_ancestor(statements, expected_count):
+    program = compile_source(build_join_source(statements), JOIN_TESTBED, **JOIN_OPTIONS)
+    assert program.demand.default_executions.join_wait_count == pytest.approx(expected_count, abs=0.1)

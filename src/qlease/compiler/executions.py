@@ -5,6 +5,8 @@ from typing import NamedTuple
 import msgspec
 
 from qlease.compiler.context import CompileContext
+from qlease.compiler.graph import Dependencies
+from qlease.compiler.joins import count_join_waits
 from qlease.compiler.limits import MAX_EXECUTIONS
 from qlease.model.default_executions import DefaultExecutions, compute_max_shots, count_executions
 from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Demand
@@ -60,7 +62,12 @@ class ExecutionPlan(NamedTuple):
 
 
 def plan_executions(
-    program: CompiledProgram, shots: int | None, testbed: Testbed, cluster_testbed: Testbed, context: CompileContext
+    program: CompiledProgram,
+    dependencies: Dependencies,
+    shots: int | None,
+    testbed: Testbed,
+    cluster_testbed: Testbed,
+    context: CompileContext,
 ) -> ExecutionPlan:
     """Return the plan for `program`, which has one execution.
 
@@ -79,8 +86,11 @@ def plan_executions(
     # Earlier versions keep a pool's pairs through a barrier, so that further executions would shift the mean.
     has_pools = bool(demand.edges) and context.settings.is_pooling and can_mark_repetitions
     error_rate = sum_error_rates(demand, testbed)
+    join_wait_count = count_join_waits(dependencies, testbed) if error_rate and demand.edges and testbed.links else 0.0
     if is_noise_wait_dependent(routes, testbed, has_pools):
-        correlation = estimate_shot_correlation(demand, routes, cluster_testbed, context.settings, error_rate)
+        correlation = estimate_shot_correlation(
+            demand, routes, cluster_testbed, context.settings, error_rate, join_wait_count
+        )
         barrier_ns = estimate_barrier_ns(testbed, demand)
     max_counts = {
         f"{MAX_EXECUTIONS:,} executions": MAX_EXECUTIONS,
@@ -94,7 +104,8 @@ def plan_executions(
     plan = ExecutionPlan(correlation, requested_shots, barrier_ns, None, can_mark_repetitions)
     if can_mark_repetitions and demand.edges:
         barrier_ns = barrier_ns or estimate_barrier_ns(testbed, demand)
-        plan = plan._replace(defaults=DefaultExecutions(correlation, error_rate, barrier_ns, max_count, shots is None))
+        defaults = DefaultExecutions(correlation, error_rate, barrier_ns, max_count, shots is None, join_wait_count)
+        plan = plan._replace(defaults=defaults)
     if (count := count_executions(requested_shots, correlation)) <= max_count:
         return plan
     max_shots = compute_max_shots(max_count, correlation)

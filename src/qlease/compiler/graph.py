@@ -299,15 +299,26 @@ def _list_delays_ns(circuit: Circuit, testbed: Testbed) -> Column:
     return delays_ns
 
 
+def list_durations_ns(operations: _Operations, testbed: Testbed) -> Column:
+    """Return the nominal duration of each operation."""
+    return _time_operations(operations, _estimate_step_times(testbed))[0]
+
+
+def _time_operations(operations: _Operations, times: _StepTimes) -> tuple[Column, Column]:
+    """Return the duration of each operation, and how much of it is spent waiting for the coordinator path."""
+    _, _, kinds, delays_ns, frame = operations
+    is_corrected_at_once = frame.roles & Role.CORRECTS_AT_ONCE > 0 if frame.graph else kinds >= REMOTE
+    waits_ns = frame.waits_ns + times.relay_ns * is_corrected_at_once
+    return np.array(times)[np.minimum(kinds, REMOTE)] + delays_ns + waits_ns, waits_ns
+
+
 def _find_critical_path(edges: _Edges, operations: _Operations, times: _StepTimes) -> tuple[Column, list[int], int]:
     """Return the longest path from the start of each operation to the end of its execution.
 
     Also return the operations on the longest of all, and how much of it is spent waiting for the coordinator path.
     """
-    first_parts, second_parts, kinds, delays_ns, frame = operations
-    is_corrected_at_once = frame.roles & Role.CORRECTS_AT_ONCE > 0 if frame.graph else kinds >= REMOTE
-    waits_ns = frame.waits_ns + times.relay_ns * is_corrected_at_once
-    durations_ns = np.array(times)[np.minimum(kinds, REMOTE)] + delays_ns + waits_ns
+    first_parts, second_parts, kinds, _, frame = operations
+    durations_ns, waits_ns = _time_operations(operations, times)
     within = edges.targets < len(kinds)
     sources, targets = edges.sources[within], edges.targets[within]
     crosses_parts = (first_parts[sources] != first_parts[targets]) | (first_parts[sources] != second_parts[targets])

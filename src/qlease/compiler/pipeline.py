@@ -188,12 +188,13 @@ def _choose_program(circuit: Circuit, submission: Submission, target: _Target) -
     written = analyze(circuit, partition.parts)
 
     def compile_as_written() -> CompiledProgram:
-        return _add_sampling_plan(_build_program(written, partition.parts, submission), submission, target)
+        return _add_sampling_plan(_build_program(written, partition.parts, submission), written, submission, target)
 
     rewriting = rewrite_submission(circuit, partition, submission, testbed)
     if not rewriting:
         return compile_as_written()
-    rewritten = _build_program(analyze(rewriting.circuit, rewriting.parts), rewriting.parts, submission)
+    dependencies = analyze(rewriting.circuit, rewriting.parts)
+    rewritten = _build_program(dependencies, rewriting.parts, submission)
     rewritten = msgspec.structs.replace(
         rewritten,
         demand=msgspec.structs.replace(
@@ -204,7 +205,7 @@ def _choose_program(circuit: Circuit, submission: Submission, target: _Target) -
         source_operations=rewriting.source_operations,
         source_demand=written.demand,
     )
-    return _choose_sampled_program(rewritten, compile_as_written, submission, target)
+    return _choose_sampled_program(rewritten, dependencies, compile_as_written, submission, target)
 
 
 def _build_program(dependencies: Dependencies, parts: tuple[int, ...], submission: Submission) -> CompiledProgram:
@@ -225,13 +226,14 @@ def _build_program(dependencies: Dependencies, parts: tuple[int, ...], submissio
 
 def _choose_sampled_program(
     rewritten: CompiledProgram,
+    dependencies: Dependencies,
     compile_as_written: Callable[[], CompiledProgram],
     submission: Submission,
     target: _Target,
 ) -> CompiledProgram:
     """Return `rewritten` with its sampling plan, unless its order of operations loses most of the shots."""
     try:
-        rewritten = _add_sampling_plan(rewritten, submission, target)
+        rewritten = _add_sampling_plan(rewritten, dependencies, submission, target)
     except ProgramRefusedError:
         return compile_as_written()
     if submission.shots is not None or rewritten.shots * _MAX_SHOT_LOSS_FACTOR >= DEFAULT_SHOTS:
@@ -261,12 +263,16 @@ def _estimate_discarded_bytes(demand: Demand, target: _Target) -> int:
     return math.ceil(DISK_BYTES_PER_DISCARDED_PAIR * total_count)
 
 
-def _add_sampling_plan(program: CompiledProgram, submission: Submission, target: _Target) -> CompiledProgram:
+def _add_sampling_plan(
+    program: CompiledProgram, dependencies: Dependencies, submission: Submission, target: _Target
+) -> CompiledProgram:
     """Return `program` with its shots, and with their executions if `submission` omits those."""
     testbed, cluster_testbed, context, is_batch = target
     shots, has_record = submission.shots, _has_record(program.circuit)
     is_default = has_record and submission.executions is None
-    executions = plan_executions(program, shots, testbed, cluster_testbed, context) if is_default else None
+    executions = (
+        plan_executions(program, dependencies, shots, testbed, cluster_testbed, context) if is_default else None
+    )
     repeated = executions.repeat_program(program, executions.max_shots, is_batch) if executions else program
     forecast = forecast_job(repeated, testbed)
     if executions and executions.refusal:

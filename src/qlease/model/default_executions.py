@@ -18,6 +18,7 @@ class DefaultExecutions(msgspec.Struct, frozen=True, array_like=True):
 
     The compiler has chosen them for `shot_correlation`. `idle_error_rate` has the errors per nanosecond while every
     data qubit waits. A point may have `max_count` executions, with barriers of `barrier_ns`.
+    `join_wait_count` is that of `count_join_waits`.
     """
 
     shot_correlation: float
@@ -25,6 +26,7 @@ class DefaultExecutions(msgspec.Struct, frozen=True, array_like=True):
     barrier_ns: int
     max_count: int
     has_default_shots: bool
+    join_wait_count: float = 0.0
 
 
 def count_executions(shots: int, shot_correlation: float) -> int:

@@ -16,6 +16,8 @@ def find_unexpected_correlation(network: Network, placement: Placement, footprin
         return None
     model, single = network.select_version(demand).model, extract_repetition(demand)
     routes = collect_routes(model, single, [placement])
-    correlation = estimate_shot_correlation(single, routes, model.testbed, model.settings, defaults.idle_error_rate)
+    correlation = estimate_shot_correlation(
+        single, routes, model.testbed, model.settings, defaults.idle_error_rate, defaults.join_wait_count
+    )
     lacks_barriers = demand.repetition_count and not demand.barrier_ns
     return correlation if correlation > defaults.shot_correlation or lacks_barriers else None

@@ -21,6 +21,8 @@ from qlease.scheduler.performance.route_set import RouteSet
 
 # The gates that hold a link at once share its queue, and so do about half as many again that follow them.
 _QUEUE_FACTOR = 1.5
+# The largest variance over mean of max(X, 0) for a normal X of any mean, in standard deviations of X.
+_JOIN_DISPERSION_FACTOR = 0.87
 
 
 class _PairDecay(NamedTuple):
@@ -34,11 +36,17 @@ class _PairDecay(NamedTuple):
 
 
 def estimate_shot_correlation(
-    demand: Demand, routes: RouteSet, testbed: Testbed, settings: Settings, idle_error_rate: float
+    demand: Demand,
+    routes: RouteSet,
+    testbed: Testbed,
+    settings: Settings,
+    idle_error_rate: float,
+    join_wait_count: float,
 ) -> float:
     """Return a value from 0 to 1. Unless `demand` is pinned, it assumes the worst devices on the hops of `routes`.
 
     `demand` has one execution, `testbed` is the cluster's, and `idle_error_rate` is that of `sum_error_rates`.
+    `join_wait_count` is that of `count_join_waits`.
     """
     if not demand.edges or not testbed.links:
         return 0.0
@@ -50,7 +58,9 @@ def estimate_shot_correlation(
         links = tuple(testbed.links[index] for profile in routes.profiles for index in profile.links)
     # Given an exponential wait, the errors have a Poisson distribution. If their mean is m, the squared maximal
     # correlation of the two is m / (1 + m), and independent waits together have the largest of their values.
-    error_count = idle_error_rate * _estimate_wait_dispersion_ns(links, routes, settings)
+    dispersion_ns = _estimate_wait_dispersion_ns(links, routes, settings)
+    join_deviation_ns = math.sqrt(join_wait_count * dispersion_ns * _estimate_mean_wait_ns(links, routes))
+    error_count = idle_error_rate * max(dispersion_ns, _JOIN_DISPERSION_FACTOR * join_deviation_ns)
     terms_ns = _list_storage_times_ns(links, hop_count, routes.round_count, testbed, settings.is_pooling)
     if settings.is_pooling:
         terms_ns.append(2 * hop_count * _estimate_spare_age_deviation_ns(demand, links, routes, testbed))
@@ -84,6 +94,11 @@ def _compute_error_rate(noise: QubitNoise) -> float:
 def _compute_generation_variance(link: LinkSpec) -> float:
     """Return the variance of the geometric time to one pair, in square nanoseconds."""
     return link.mean_generation_ns * max(link.mean_generation_ns - link.attempt_period_ns, 0)
+
+
+def _estimate_mean_wait_ns(links: Sequence[LinkSpec], routes: RouteSet) -> float:
+    """Return the mean time for the pair of the slowest route."""
+    return max([*(SECOND * item.pair_s for item in routes.profiles), *(link.mean_generation_ns for link in links)])
 
 
 def _estimate_wait_dispersion_ns(links: Sequence[LinkSpec], routes: RouteSet, settings: Settings) -> float:
