@@ -8,6 +8,7 @@ from qiskit import QuantumCircuit
 from qiskit.circuit import Parameter
 
 import qlease
+from qlease.client.submission_group import SubmissionGroup
 from qlease.model.errors import OverloadedError
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from tests.gateway.harness import wait_until
@@ -98,6 +99,21 @@ def test_pennylane_runs_tapes_in_sequence_if_waits_change_their_noise(small_clus
     device = qml.device("qlease.qubit", wires=2, cluster=small_cluster, **options)
     device.execute([qml.tape.QuantumScript([qml.CNOT([0, 1])], [qml.expval(qml.Z(1))], shots=1)] * 4)
     assert_programs_ran_in_sequence(program.last_status for program in device.programs)
+
+
+def test_pennylane_repeats_its_tapes_only_after_all_have_ended(small_cluster, monkeypatch):
+    qml = pytest.importorskip("pennylane")
+    submit_in_sequence, states = SubmissionGroup.submit_in_sequence, []
+
+    def record_states(group, *arguments):
+        states.extend(handle.get_status().state for handle in group.handles)
+        return submit_in_sequence(group, *arguments)
+
+    monkeypatch.setattr(SubmissionGroup, "submit_in_sequence", record_states)
+    device = qml.device("qlease.qubit", wires=2, cluster=small_cluster, partition=[0, 2], pinned=True, optimize=False)
+    operations = [[qml.CNOT([0, 1])] * gate_count for gate_count in (1, 300)]
+    device.execute([qml.tape.QuantumScript(item, [qml.expval(qml.Z(1))], shots=1) for item in operations])
+    assert states == ["completed"] * 2
 
 
 @pytest.mark.parametrize("options", [{"partition": [0, 1]}, {"partition": [0, 2], "executions": 1}])

@@ -97,8 +97,11 @@ class QleaseDevice(Device):  # type: ignore[misc]
         try:
             submit_all = group.submit_in_sequence if interference is Interference.ALWAYS else group.submit_all
             handles = submit_all(client, submissions, self._admission_timeout_s)
-            if interference is Interference.IF_PAIRS_ARE_STORED and has_stored_pairs(item.result() for item in handles):
-                handles = group.submit_in_sequence(client, submissions, self._admission_timeout_s)
+            if interference is Interference.IF_PAIRS_ARE_STORED:
+                # Every program of the first pass must have ended before the repetition starts.
+                statuses = [handle.result() for handle in handles]
+                if has_stored_pairs(statuses):
+                    handles = group.submit_in_sequence(client, submissions, self._admission_timeout_s)
             self.programs = [handle for handle in handles if isinstance(handle, ProgramHandle)]
             return tuple(map(self._build_result, circuits, self.programs))
         except BaseException:
