@@ -12,12 +12,12 @@ import hashlib
 import math
 from typing import Final
 
-from msgspec import UNSET
+from msgspec import UNSET, msgpack
 
 from qlease.ledger.state.records import ExecutionRecord, LiveProgramRecord
 from qlease.model.default_executions import compute_max_shots, count_executions
 from qlease.model.execution_repeats import ExecutionRepeat
-from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram
+from qlease.model.program import MAX_TOTAL_OPERATIONS, CompiledProgram, Placement
 from qlease.model.testbed import Testbed
 from qlease.model.time_units import SECOND
 from qlease.protocol.ledger_api import ExecutionChanges
@@ -28,6 +28,10 @@ from qlease.protocol.reports import RandomStreams
 EXTRA_INTERRUPTION_COUNT: Final = 7
 # Long programs that share data qubits take turns of about this length, so a longer repeat would be suspended again.
 MAX_SUSPENDED_GROUP_NS: Final = 60 * SECOND
+
+
+def _hash_placement(placement: Placement | None) -> bytes:
+    return hashlib.blake2b(msgpack.encode(placement), digest_size=8).digest()
 
 
 class Executions:
@@ -118,9 +122,15 @@ class Executions:
         if (is_new or has_results) and any(repeat.replacement == first for repeat in reversed(state.repeats)):
             state.interruption_count += 1
 
-    def record_placement(self) -> None:
-        if state := self._record.executions:
-            state.placed_epoch, state.placed_remote_count = self._record.epoch, self._record.remote_count
+    def record_placement(self, placement: Placement | None) -> None:
+        """Call this before `placement` replaces the program's. Resuming on the same one keeps the measured pace."""
+        record = self._record
+        if not (state := record.executions):
+            return
+        if placement is None:
+            state.suspended_placement_digest = _hash_placement(record.placement)
+        elif record.placement is not None or _hash_placement(placement) != state.suspended_placement_digest:
+            state.placed_epoch, state.placed_remote_count = record.epoch, record.remote_count
 
     def record_suspension(self) -> None:
         if self._record.run is not None and (state := self._record.executions):

@@ -123,7 +123,8 @@ class ExecutionRecord(msgspec.Struct, omit_defaults=True):
     `interrupted` has the first execution of each interrupted group that has no entry in `repeats`.
     `interruption_count` has the rollbacks of repeats, except those that follow another without a result between them.
     `shot_correlation` is the highest of any `PlaceProgram`. `has_barriers` adds those to a program that had none.
-    The last two fields have the program's `epoch` and `remote_count` at its last placement.
+    The `placed_` fields have the program's `epoch` and `remote_count` at the last change of its placement.
+    `suspended_placement_digest` identifies the placement that it had before its last suspension.
     """
 
     seed: int = 0
@@ -136,6 +137,7 @@ class ExecutionRecord(msgspec.Struct, omit_defaults=True):
     was_suspended: bool = False
     placed_epoch: int = 0
     placed_remote_count: int = 0
+    suspended_placement_digest: bytes = b""
 
 
 class LiveProgramRecord(msgspec.Struct):

@@ -191,7 +191,7 @@ class RunController:
                 self._end_run(program)
                 if command.placement is not None and command.shot_correlation is not msgspec.UNSET:
                     program.executions.raise_correlation(command.shot_correlation)
-                program.executions.record_placement()
+                program.executions.record_placement(command.placement)
                 program.set_placement(command.placement, self._record.time_us)
                 self._start_run(program)
 
