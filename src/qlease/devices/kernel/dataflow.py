@@ -17,6 +17,7 @@ from qlease.devices.kernel.tables import (
     FINISH_ROW,
     FOLLOW_EDGES,
     LOCAL_STEP,
+    NEVER_NS,
     SIGNAL_STEP,
     START_ROW,
     Record,
@@ -62,6 +63,8 @@ def start_row(tables: Tables, run: int, execution: int, index: int, signal_count
         # It waits for its lease, so it keeps its time in an event of its own, which is in no heap yet.
         waiting = create_node(tables, ready_ns, START_ROW, run, index)
         tables.nodes[waiting].execution, tables.nodes[waiting].value = execution, signal_count
+        # Simultaneous rows start by descending index, like the stack of a run's initial inputs.
+        tables.nodes[waiting].order = execution * record.row_count - index - NEVER_NS
         record.unleased = merge_heaps(tables.nodes, record.unleased, create_node(tables, rank, START_ROW, run, waiting))
     elif row.kind >= REMOTE:
         _match_ends(tables, run, execution, index, signal_count, ready_ns)

@@ -1,6 +1,7 @@
 """Pairing heaps and a stack over one pool of nodes, so that no queue has a capacity of its own.
 
-A heap is the index of its root, which has the lowest `key`, or 0 if it is empty.
+A heap is the index of its root, which has the lowest `key`, or 0 if it is empty. Of equal keys the earliest
+node comes first, so that no order depends on a heap's shape, and thus on a run's start time.
 """
 
 from qlease.devices.kernel.jit import jit
@@ -16,6 +17,7 @@ def create_node(tables: Tables, key: int, kind: int, owner: int, argument: int) 
     counters.free_node = node.sibling
     counters.free_node_count -= 1
     node.key, node.kind, node.owner, node.argument = key, kind, owner, argument
+    node.order = counters.node_order = counters.node_order + 1
     node.child = node.sibling = node.execution = node.value = 0
     if kind < FIRST_ATTEMPT_KIND:
         node.version = tables.runs[owner].version
@@ -45,7 +47,7 @@ def is_obsolete(tables: Tables, index: int) -> bool:
 def merge_heaps(nodes: Records, first: int, second: int) -> int:
     if first == 0 or second == 0:
         return first + second
-    if nodes[second].key < nodes[first].key:
+    if (nodes[second].key, nodes[second].order) < (nodes[first].key, nodes[first].order):
         first, second = second, first
     nodes[second].sibling = nodes[first].child
     nodes[first].child = second

@@ -41,7 +41,7 @@ def fill_pool(tables: Tables, index: int) -> None:
     reset_attempt(tables.attempts[spare], 1)
     reset_hop(tables.hops[spare, 0], link.first_end, index, 0)
     reset_hop(tables.hops[spare, 1], link.second_end, 0, link.delay_ns)
-    tables.attempts[spare].priority = _SPARE_PRIORITY
+    tables.attempts[spare].priority, tables.attempts[spare].start_ns = _SPARE_PRIORITY, tables.counters[0].now_ns
     order_pair(tables, spare, 0)
 
 
@@ -86,6 +86,17 @@ def find_stale_spare(tables: Tables, run: int, index: int) -> int:
         skipped = merge_heaps(nodes, skipped, root)
     link.spares = merge_heaps(nodes, skipped, heap)
     return heap if heap and nodes[heap].key <= tables.runs[run].pool_start_ns else 0
+
+
+@jit
+def find_stale_order(tables: Tables, run: int, index: int) -> int:
+    """Return the node of the link's order for a spare of `run` from before the run's last barrier, or 0."""
+    link = tables.links[index]
+    request: int = link.one_hop_requests
+    if request == 0 or tables.nodes[request].key != _SPARE_PRIORITY:
+        return 0
+    spare = tables.attempts[tables.nodes[request].owner]
+    return request if spare.run == run and spare.start_ns < tables.runs[run].pool_start_ns else 0
 
 
 @jit

@@ -88,7 +88,7 @@ def _dispatch_node(tables: Tables, index: int) -> None:
 @jit
 def _drop_stale_spare(tables: Tables, run: int, link: int) -> None:
     """Each task drops one, so that it needs little space."""
-    index = pools.find_stale_spare(tables, run, link)
+    index = pools.find_stale_order(tables, run, link) or pools.find_stale_spare(tables, run, link)
     if index:
         attempts.drop_spare(tables, tables.nodes[index].owner)
         push_task(tables, 0, kinds.EMPTY_POOL, run, link)

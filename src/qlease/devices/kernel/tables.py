@@ -65,7 +65,8 @@ WOUND_WAIT: Final = 4
 GREEDY: Final = 5
 
 # An event, a task, or an entry of a queue. It is obsolete once its owner has another `version`.
-NODE: Final = _define_record("key child sibling kind owner version argument execution value")
+# `order` counts the nodes that were created before it, and decides between equal keys.
+NODE: Final = _define_record("key order child sibling kind owner version argument execution value")
 # The inputs that one operation or frame node has had so far.
 JOIN: Final = _define_record("key time_ns signal_ns", "missing_count value argument")
 # `commit_ns` is the declared time for which a coordinator holds a reservation of pool pairs, or -1 without pools.
@@ -74,7 +75,7 @@ JOIN: Final = _define_record("key time_ns signal_ns", "missing_count value argum
 COUNTERS: Final = _define_record(
     "now_ns horizon_ns pause_ns max_age_ns max_slack_ns overdue_ns time_slice_ns commit_ns protocol headroom "
     "is_tracing tasks free_node free_node_count free_attempt free_attempt_count free_step free_step_count "
-    "event_count "
+    "event_count node_order "
     "join_count random_index fault_count claim_count herald_count step_count local_count slot_count message_count "
     "bucket_shift short_hold_ns max_period_ns first_known_bucket known_bucket_limit is_backbone period_count "
     "distant_events distant_budget wheel_bucket wheel_count"
