@@ -44,4 +44,4 @@ def test_first_execution_has_the_order_of_the_later_ones():
     testbed = build_line_testbed(3, communication_qubits=8, attempt_period_us=3000, t1_ms=100, **CERTAIN_LINKS)
     operands = [(2, 5), (9, 7), (9, 1), (9, 0), (7, 4), (8, 3), (3, 7), (8, 9), (7, 6), (2, 3)]
     gates = "".join(f"cz q[{first}], q[{second}];" for first, second in operands)
-    assert_executions_are_equal(testbed, f"x q; {gates}", [qubit % 3 for qubit in range(10)])
+    assert_executions_are_equal(testbed, f"x q; {gates} bit[10] m = measure q;", [qubit % 3 for qubit in range(10)])
