@@ -135,7 +135,8 @@ def run_sweep(
             result = _replace_timing(sampled_results[index], result)
         else:
             result = _apply_functions(result, functions)
-            if result.max_executions > 1 and any(job.submission.executions is None for job in trials[index].jobs):
+            has_defaults = any(job.submission.executions is None for job in trials[index].jobs)
+            if result.has_repeats or (result.max_executions > 1 and has_defaults):
                 sampled_results[index] = result
                 return
         results[index] = result
@@ -205,8 +206,10 @@ def _replace_default_executions(jobs: list[WorkloadJob], **fields: int) -> list[
 
 
 def _build_timing_trial(trial: Trial) -> Trial:
-    """The default executions depend on the point, so a trial that has several runs once more with one."""
-    return msgspec.structs.replace(trial, jobs=_replace_default_executions(trial.jobs, executions=1, shots=0))
+    """Return `trial` without shots, so that neither default executions nor repeats add to its times and its pairs."""
+    replace = msgspec.structs.replace
+    jobs = [replace(job, submission=replace(job.submission, shots=0)) for job in trial.jobs]
+    return replace(trial, jobs=_replace_default_executions(jobs, executions=1))
 
 
 def _replace_timing(sampled: TrialResult, timed: TrialResult) -> TrialResult:

@@ -38,7 +38,8 @@ class TrialResult(msgspec.Struct, frozen=True):
     """`outcome` is `refused` if every program was, and `failed` if an accepted program did not complete.
 
     `counts` has those of each program that was sampled at one point, and `sampling_note` the programs' notes.
-    `max_executions` is the most that a point of a program had.
+    `max_executions` is the most that a point of a program had. With `has_repeats`, the times and the pairs include
+    executions that a rollback has interrupted.
     """
 
     outcome: Literal["completed", "refused", "failed"]
@@ -47,6 +48,7 @@ class TrialResult(msgspec.Struct, frozen=True):
     counts: list[dict[str, int]] = []
     sampling_note: str | None = None
     max_executions: int = 1
+    has_repeats: bool = False
 
 
 def run_cluster_trial(trial: Trial) -> TrialResult:
@@ -115,7 +117,8 @@ def summarize_outcomes(outcomes: list[ProgramStatus | QleaseError], timeout_s: f
         tables[0] for item in statuses if len(tables := item.point_counts or [item.counts or {}]) == 1 and tables[0]
     ]
     note, max_executions = join_sampling_notes(statuses), max(status.point_executions for status in statuses)
-    return TrialResult("completed", refusals[0] if refusals else None, metrics, counts, note, max_executions)
+    reason, has_repeats = refusals[0] if refusals else None, any(status.repeated_executions for status in statuses)
+    return TrialResult("completed", reason, metrics, counts, note, max_executions, has_repeats)
 
 
 def _compute_metrics(statuses: list[ProgramStatus]) -> dict[str, float]:
