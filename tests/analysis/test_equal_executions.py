@@ -39,6 +39,11 @@ def test_generation_of_a_spare_ends_at_a_barrier():
     assert_executions_are_equal(testbed, statements, [0, 1, 1, 2], Settings(policy="reserve-after-herald"))
 
 
+def test_layer_of_gates_has_one_order_whichever_qubit_ends_last():
+    testbed = build_line_testbed(2, attempt_period_us=1000, t1_ms=100, **CERTAIN_LINKS)
+    assert_executions_are_equal(testbed, "x q; cz q[0:7], q[8:15];", [0] * 8 + [1] * 8)
+
+
 @expect_failure("the first execution finds its links in another state", "assert np.ptp(values")
 def test_first_execution_has_the_order_of_the_later_ones():
     testbed = build_line_testbed(3, communication_qubits=8, attempt_period_us=3000, t1_ms=100, **CERTAIN_LINKS)

@@ -83,7 +83,9 @@ class RunGraph:
             arrivals[:, 0], operations = np.divmod(numbers[selected], count)
             parts = stops.searchsorted(np.arange(selected.start, selected.stop), "right")
             arrivals[:, 1] = self.find_rows(parts, operations)
-            tables.append(arrivals.compress(arrivals[:, 1] >= 0, axis=0))
+            arrivals = arrivals.compress(arrivals[:, 1] >= 0, axis=0)
+            # The last input starts first. This gives the order in which `start_row` keeps the rows behind a barrier.
+            tables.append(arrivals[np.lexsort((arrivals[:, 1], -arrivals[:, 0]))])
 
         yield from process_slices(len(numbers), RECORDS_PER_STEP, convert_arrivals)
         return tables
