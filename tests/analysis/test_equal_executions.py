@@ -4,7 +4,6 @@ import numpy as np
 
 from qlease.analysis.virtual import VirtualCluster
 from qlease.model.settings import Settings
-from tests.expected_failures import expect_failure
 from tests.verify.harness import build_line_testbed
 
 CERTAIN_LINKS = {"success_probability": 1, "memory_loss_probability": 0, "coordinator_round_trip_ms": (1, 1)}
@@ -44,8 +43,7 @@ def test_layer_of_gates_has_one_order_whichever_qubit_ends_last():
     assert_executions_are_equal(testbed, "x q; cz q[0:7], q[8:15];", [0] * 8 + [1] * 8)
 
 
-@expect_failure("the first execution finds its links in another state", "assert np.ptp(values")
-def test_first_execution_has_the_order_of_the_later_ones():
+def test_links_keep_no_booking_turn_through_a_barrier():
     testbed = build_line_testbed(3, communication_qubits=8, attempt_period_us=3000, t1_ms=100, **CERTAIN_LINKS)
     operands = [(2, 5), (9, 7), (9, 1), (9, 0), (7, 4), (8, 3), (3, 7), (8, 9), (7, 6), (2, 3)]
     gates = "".join(f"cz q[{first}], q[{second}];" for first, second in operands)

@@ -48,6 +48,8 @@ class Scheduler:
         configure_links(self._memory.tables, testbed, settings)
         # By run, the links with a pool for it.
         self._pool_links: dict[int, Records] = {}
+        # By run that books routes, its links.
+        self._booked_links: dict[int, Records] = {}
         self._streams: dict[int, RandomStreams] = {}
         self._indices: dict[int, int] = {}
         self._next_ns = NEVER_NS
@@ -117,6 +119,9 @@ class Scheduler:
 
         yield from process_slices(len(tables.inputs), RECORDS_PER_STEP, add_inputs)
         start_ns = self._convert_input_time(get_time_ns())
+        if tables.routes["hop_count"].max(initial=1) > 1 or tables.swapping.quality is not None:
+            self._booked_links[run] = tables.stops["link"][tables.stops["link"] >= 0]
+            self._reset_booking_turns(run)
         if self._settings.is_pooling:
             self._pool_links[run] = np.setdiff1d(tables.stops["link"], [-1]).astype(np.int64)
             self._change_pools(run, self._pool_links[run], 1, start_ns)
@@ -125,8 +130,10 @@ class Scheduler:
     def set_lease(self, lease: Lease, time_ns: int) -> None:
         """The operations that only this lease covers start at `time_ns` or later."""
         run, time_ns = self._indices[lease.run], self._convert_input_time(time_ns)
-        if run in self._pool_links:
-            self._empty_pools_at_barrier(run, lease.rank_limit, time_ns)
+        if run in self._booked_links and self._is_barrier(run, lease.rank_limit):
+            self._reset_booking_turns(run)
+        if run in self._pool_links and self._is_barrier(run, lease.rank_limit):
+            self._empty_pools(run, time_ns)
         if run in self._streams:
             self._start_stream_at_barrier(run, lease.rank_limit)
         scheduling.extend_lease(self._memory.tables, run, lease.rank_limit, lease.delay_allowance_ns, time_ns)
@@ -140,6 +147,7 @@ class Scheduler:
             self._memory.provide_headroom()
         if run in self._pool_links:
             self._change_pools(run, self._pool_links.pop(run), -1, 0)
+        self._booked_links.pop(run, None)
         self._streams.pop(run, None)
         self._memory.free_run(run)
         self._update_next_event()
@@ -206,13 +214,22 @@ class Scheduler:
             state = compute_stream_state(streams, group * streams.group_size)
             runs["first_random_state"][run], runs["second_random_state"][run] = state
 
-    def _empty_pools_at_barrier(self, run: int, rank_limit: int, time_ns: int) -> None:
-        """Let each execution start without spares, as the first does. Older pairs would make it noisier."""
+    def _is_barrier(self, run: int, rank_limit: int) -> bool:
+        """Return whether a lease up to `rank_limit` starts a later execution behind a barrier."""
         runs = self._memory.tables.runs
         old_limit = runs["rank_limit"][run]
-        if runs["has_barriers"][run] and 0 < old_limit < rank_limit and old_limit % runs["operation_count"][run] == 0:
-            runs["pool_start_ns"][run] = time_ns
-            self._change_pools(run, self._pool_links[run], 0, time_ns)
+        is_boundary = 0 < old_limit < rank_limit and old_limit % runs["operation_count"][run] == 0
+        return bool(runs["has_barriers"][run] and is_boundary)
+
+    def _reset_booking_turns(self, run: int) -> None:
+        """Keep earlier executions and programs from deciding which gate goes first on the run's idle links."""
+        links, indices = self._memory.tables.links, self._booked_links[run]
+        links["booking_turn"][indices[links["demand_count"][indices] + links["booked_count"][indices] == 0]] = 0
+
+    def _empty_pools(self, run: int, time_ns: int) -> None:
+        """Let each execution start without spares, as the first does. Older pairs would make it noisier."""
+        self._memory.tables.runs["pool_start_ns"][run] = time_ns
+        self._change_pools(run, self._pool_links[run], 0, time_ns)
 
     def _change_pools(self, run: int, links: Records, change: int, time_ns: int) -> None:
         while len(links):
