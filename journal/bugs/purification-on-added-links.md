@@ -11,6 +11,8 @@ Programs from before protocol version 10 keep the old rule, because their shard 
 
 The version's default fidelity was the first idea. It would have reported a poor added link as a good one.
 
-**What remains.** A regional scheduler has no history of the testbed. If a second update changes an added link's fidelity, the planner chooses routes and rounds for the new value. A program that then cannot reach its minimum fails as stalled.
+**A second update.** If that changed an added link's fidelity, the planner chose routes and rounds for the new value, and a program that could not reach its minimum failed as stalled.
+A regional scheduler has no history of the testbed, so the catalog's leader now sends each scheduler the first fidelities of such links with its other conditions. A field of the layout would have changed the stored cluster map.
 
-**Tests.** `test_program_with_a_fidelity_option_resumes_on_added_links` and `test_minimum_fidelity_holds_on_a_poor_added_link`.
+**Tests.** `test_program_with_a_fidelity_option_resumes_on_added_links`, `test_minimum_fidelity_holds_on_a_poor_added_link` and
+`test_minimum_fidelity_holds_on_an_added_link_that_a_later_update_improves`.

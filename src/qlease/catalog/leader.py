@@ -4,6 +4,7 @@ import logging
 import statistics
 from collections.abc import Callable
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from qlease.catalog.controllers.archive import reconcile_archive_policy
@@ -29,6 +30,7 @@ from qlease.protocol.compression import compress_bytes
 from qlease.protocol.layout import Layout, get_worker_name
 from qlease.protocol.ledger_api import ShardStatus
 from qlease.protocol.node import Environment
+from qlease.protocol.versions import RELEASE_0_8_VERSION
 from qlease.raft.replica import Replica
 from qlease.runtime.rpc.client import RequestClient, compute_probe_interval_ns
 from qlease.scheduler.admission.memory import summarize_memory
@@ -129,6 +131,9 @@ class CatalogLeader:
         self.directory: RegionDirectory | None = None
         self._round_trip_monitor = RoundTripMonitor(layout, self.client, model.round_trips)
         self._round_trips = model.round_trips
+        self._first_link_fidelities: dict[int, float] = {}
+        if layout.protocol_version >= RELEASE_0_8_VERSION:
+            self._first_link_fidelities = state.layouts.find_first_link_fidelities(model.testbed)
         self._replica = replica
         self._controller = ConcurrencyController(model, initial_running_limit)
         self._controller.accept_running_count(sum(record.placement is not None for record in state.programs.values()))
@@ -346,6 +351,7 @@ class CatalogLeader:
             commit_latency_ns=max((status.commit_latency_ns for _, status in statuses), default=0),
             avoided_processors=self.workers.list_avoided_processors(),
             is_isolated=self.workers.is_isolated,
+            first_link_fidelities=self._first_link_fidelities or UNSET,
             is_backbone_overloaded=is_overloaded(controller)
             if controller and self.layout.regional_controllers
             else None,

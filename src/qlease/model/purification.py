@@ -5,7 +5,7 @@ parameter in a Werner state. Storage multiplies them by one factor, and a swap m
 """
 
 from bisect import bisect_right
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import groupby
 from typing import Any, Final
 
@@ -56,10 +56,14 @@ def extract_pair_noise(testbed: Testbed, numbered_links: Iterable[tuple[int, int
     return PairNoise(testbed.coherence_ns, tuple(stops[1:]), tuple(fidelities))
 
 
-def add_later_links(noise: PairNoise, testbed: Testbed) -> PairNoise:
-    """Return `noise` with the fidelities of the links that `testbed` has gained since the program's version."""
+def add_later_links(noise: PairNoise, testbed: Testbed, first_fidelities: Mapping[int, float] = {}) -> PairNoise:
+    """Return `noise` with the fidelities of the links that `testbed` has gained since the program's version.
+
+    `first_fidelities` has, by link, those that were added with another fidelity than `testbed` gives them.
+    """
     stops, fidelities = [*noise.link_stops], [*noise.initial_fidelities]
-    for fidelity, links in groupby(link.initial_fidelity for link in testbed.links[noise.link_count :]):
+    later_links = enumerate(testbed.links[noise.link_count :], noise.link_count)
+    for fidelity, links in groupby(first_fidelities.get(index, link.initial_fidelity) for index, link in later_links):
         stops.append((stops[-1] if stops else 0) + len(list(links)))
         fidelities.append(fidelity)
     return PairNoise(noise.coherence_ns, tuple(stops), tuple(fidelities))

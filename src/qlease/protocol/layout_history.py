@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from qlease.model.errors import InvalidInputError, NotFoundError
-from qlease.model.testbed import TestbedSpec
+from qlease.model.testbed import Testbed, TestbedSpec
 from qlease.model.testbed_updates import combine_versions
 from qlease.protocol.layout import Layout
 from qlease.protocol.versions import check_protocol_version
@@ -173,6 +173,23 @@ class LayoutHistory(msgspec.Struct):
         if not 1 <= version <= self.last_version:
             raise NotFoundError(f"testbed version {version} does not exist; the last version is {self.last_version}")
         return self.later_versions[version - 2] if version > 1 else (self.fixed or fix_layout(local)).first_version
+
+    def find_first_link_fidelities(self, testbed: Testbed) -> dict[int, float]:
+        """Return, by link of `testbed` that an update has added and a later one changed, its first fidelity.
+
+        The programs of the versions before that link's have this one; see `combine_versions`.
+        """
+        fidelities: dict[int, float] = {}
+        link_count = len(self.fixed.first_version.testbed.links) if self.fixed else 0
+        for version in self.later_versions:
+            if len(version.testbed.links) > link_count:
+                for index, (first, present) in enumerate(
+                    zip(Testbed(version.testbed).links, testbed.links, strict=False)
+                ):
+                    if index >= link_count and first.initial_fidelity != present.initial_fidelity:
+                        fidelities[index] = first.initial_fidelity
+                link_count = len(version.testbed.links)
+        return fidelities
 
     def build_layout(self, version: int, local: Layout) -> Layout:
         """Return `local` with the stored values, and the testbed with which a program of `version` runs now."""

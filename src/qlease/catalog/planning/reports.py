@@ -42,6 +42,8 @@ class ClusterConditions(msgspec.Struct, frozen=True, kw_only=True):
     is_isolated: bool
     # None without a backbone, or without a recent status of it.
     is_backbone_overloaded: bool | None = None
+    # Unless it is empty, that of `LayoutHistory.find_first_link_fidelities`. It needs `RELEASE_0_8_VERSION`.
+    first_link_fidelities: dict[int, float] | msgspec.UnsetType = msgspec.UNSET
     # Only for the schedulers of regions.
     round_trips_ns: bytes | None = None
     memory: dict[int, MemoryStatus] = {}

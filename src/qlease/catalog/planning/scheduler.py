@@ -125,6 +125,7 @@ class Scheduler:
     def apply_conditions(self, cluster: ClusterConditions, elapsed_s: float) -> None:
         """Run one tick. Timeouts of programs advance by `elapsed_s`."""
         reconciler, dispatcher, conditions = self.reconciler, self.reconciler.dispatcher, self.admission.conditions
+        dispatcher.network.model.first_link_fidelities.update(cluster.first_link_fidelities or {})
         capacity = dispatcher.capacity
         capacity.running_limit = capacity.compute_share(cluster.running_limit)
         if cluster.is_backbone_overloaded is not None:

@@ -85,7 +85,8 @@ class RouteModel:
 
     `margin_ns` is the declared commit of a reservation under `reserve-after-herald`, and otherwise 0.
     `failover_ns` is the time for which the failure of a coordinator can stop a program. Without `has_real_hosts`, as in
-    the simulator, computation takes no time. Only `round_trips` changes, and no profile depends on it.
+    the simulator, computation takes no time. Only `round_trips` and `first_link_fidelities`
+    change, and no profile depends on them. The latter is as `LayoutHistory.find_first_link_fidelities` returns it.
     `processor_regions` is as in `Layout`, and by default there is one region. A scheduler has an `own_region`
     unless it schedules all.
     """
@@ -107,6 +108,7 @@ class RouteModel:
         self.testbed = testbed
         self.settings = settings
         self.round_trips = RoundTrips(testbed)
+        self.first_link_fidelities: dict[int, float] = {}
         self.margin_ns = compute_margin_ns(testbed, settings) if settings.is_pooling else 0
         self.default_swapping = choose_swapping(testbed, settings, RunOptions())
         self._get_booking_limit = functools.cache(functools.partial(compute_booking_limit, testbed))
@@ -131,7 +133,7 @@ class RouteModel:
             self._lifetime_models[pair_lifetime_ms] = model = RouteModel(
                 testbed, self.settings, self.failover_ns, self.has_real_hosts, self.processor_regions, self.own_region
             )
-            model.round_trips = self.round_trips
+            model.round_trips, model.first_link_fidelities = self.round_trips, self.first_link_fidelities
         return self._lifetime_models[pair_lifetime_ms]
 
     def choose_swapping(self, demand: Demand) -> Swapping:
@@ -141,7 +143,7 @@ class RouteModel:
         """
         noise = demand.pair_noise
         if noise is not None and demand.pair_lifetime_ms is not UNSET:
-            noise = add_later_links(noise, self.testbed)
+            noise = add_later_links(noise, self.testbed, self.first_link_fidelities)
         swapping = choose_swapping(self.testbed, self.settings, demand.options, noise)
         if swapping.quality:
             return swapping._replace(is_contended=demand.deadline_s is not None or demand.parallelism >= 2)
