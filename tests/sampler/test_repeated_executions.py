@@ -59,37 +59,24 @@ def build_chains(gate_count, partition=(1, 2) * 4, **fields):
     return Submission(source, partition, pinned=True, seed=1, **{"executions": 1, "shots": 64} | fields)
 
 
-def iterate_runs_without_fault(sampling_jobs, submission, run_count):
-    """Yield the status and the sampling job of runs whose start times are 1 ms apart."""
-    for index in range(run_count):
-        (cluster := start_cluster()).simulator.run_for(index * MILLISECOND)
-        yield run_program(cluster, submission), sampling_jobs[-1]
-
-
-@expect_failure("the order of simultaneous events follows a run's start time", "== first_job.executed_times_ns")
 def test_start_time_changes_no_random_wait_of_overlapping_executions(sampling_jobs):
-    runs = iterate_runs_without_fault(sampling_jobs, build_chains(20, CROSSING_ROUTES, executions=3), 24)
-    _, first_job = next(runs)
-    for _, job in runs:
-        assert job.executed_times_ns == first_job.executed_times_ns
+    for delay_ms in range(24):
+        (cluster := start_cluster()).simulator.run_for(delay_ms * MILLISECOND)
+        run_program(cluster, build_chains(20, CROSSING_ROUTES, executions=3))
+        assert sampling_jobs[delay_ms].executed_times_ns == sampling_jobs[0].executed_times_ns
 
 
-@pytest.mark.parametrize(("execution_count", "run_count"), [(1, 1), (3, 24)])
+@pytest.mark.parametrize("execution_count", [1, 3])
 @pytest.mark.parametrize("fault", ["worker restart", "controller restart", "suspension"])
-def test_fault_changes_no_random_wait_of_crossing_routes(sampling_jobs, fault, execution_count, run_count):
-    """With three executions, about one start time in four exchanges two pairs, with or without a fault."""
+def test_fault_changes_no_random_wait_of_crossing_routes(sampling_jobs, fault, execution_count):
     submission = build_chains(60 // execution_count, CROSSING_ROUTES, executions=execution_count)
     auditor = SimulatedAuditor(cluster := start_cluster())
-    actual, actual_job = run_program(cluster, submission, FAULTS[fault]), sampling_jobs[0]
-    runs = iterate_runs_without_fault(sampling_jobs, submission, run_count)
-    expected = next((status for status, job in runs if job.executed_times_ns == actual_job.executed_times_ns), None)
-    assert expected is not None
+    actual, expected = run_program(cluster, submission, FAULTS[fault]), run_program(start_cluster(), submission)
+    assert sampling_jobs[0].executed_times_ns == sampling_jobs[1].executed_times_ns
     assert (actual.counts, actual.estimated_fidelity) == (expected.counts, expected.estimated_fidelity)
     assert actual.repeated_executions == (ExecutionRepeat(0, execution_count, execution_count),)
     assert (actual.executions, actual.point_executions) == (2 * execution_count, execution_count)
     assert actual.acknowledged_operation_count == actual.operation_count == 2 * expected.operation_count
-    differences_ns = np.subtract(*map(get_times_ns, sampling_jobs[:2]))
-    assert np.abs(differences_ns).max() < 2 * MILLISECOND and np.mean(differences_ns == 0) > 0.95
     products = np.ones(actual.executions)
     for result in cluster.read_results(cluster.jobs[0]):
         products[result.execution] *= result.fidelity or 1
