@@ -117,8 +117,8 @@ def summarize_outcomes(outcomes: list[ProgramStatus | QleaseError], timeout_s: f
         tables[0] for item in statuses if len(tables := item.point_counts or [item.counts or {}]) == 1 and tables[0]
     ]
     note, max_executions = join_sampling_notes(statuses), max(status.point_executions for status in statuses)
-    reason, has_repeats = refusals[0] if refusals else None, any(status.repeated_executions for status in statuses)
-    return TrialResult("completed", reason, metrics, counts, note, max_executions, has_repeats)
+    refusal, has_repeats = refusals[0] if refusals else None, any(status.repeated_executions for status in statuses)
+    return TrialResult("completed", refusal, metrics, counts, note, max_executions, has_repeats)
 
 
 def _compute_metrics(statuses: list[ProgramStatus]) -> dict[str, float]:
