@@ -1,5 +1,6 @@
 """Open-loop arrivals beyond the speed of a shard's leader. All times are virtual."""
 
+from itertools import product
 from random import Random
 
 import msgspec
@@ -149,18 +150,27 @@ def test_runs_resume_within_half_a_second_of_the_power_failure_of_a_busy_leader(
     assert successor.state.count_events()["rollbacks"] == 0 and successor.replica.election_counts == {"silence": 1}
 
 
-@expect_failure("a successor applies the waiting reports too slowly", "assert rollback_count == 0")
-def test_power_failure_of_a_nearly_saturated_leader_causes_no_rollback(monkeypatch):
-    """Frames and requests take 40 ms of each of a leader's steps, as on a slow one-core host."""
+def count_failover_rollbacks(monkeypatch, step_ms, delay_ms):
+    """Frames and requests take `step_ms` of each of a leader's steps, as on a slow one-core host."""
     advance_leader = LedgerService.advance_leader
 
     def advance_slowly(service):
         due_ns = advance_leader(service)
-        service.environment._transmit.__self__.local_time_ns += 40 * MILLISECOND
+        service.environment._transmit.__self__.local_time_ns += step_ms * MILLISECOND
         return due_ns
 
-    monkeypatch.setattr(LedgerService, "advance_leader", advance_slowly)
-    cluster, successor = fail_busy_leader(monkeypatch, 0.5)
-    cluster.simulator.run_for(SECOND)
-    rollback_count = successor.state.count_events()["rollbacks"]
-    assert rollback_count == 0
+    with monkeypatch.context() as patches:
+        patches.setattr(LedgerService, "advance_leader", advance_slowly)
+        cluster, successor = start_busy_leader(patches, 0.5)
+        cluster.simulator.run_for(delay_ms * MILLISECOND)
+        cluster.crash_node(cluster.find_leader(cluster.groups[1]))
+        cluster.simulator.run_for(3 * SECOND // 2)
+        return successor.state.count_events()["rollbacks"]
+
+
+@expect_failure("a successor applies the waiting reports too slowly", "assert rollback_count == 0")
+def test_power_failure_of_a_nearly_saturated_leader_causes_no_rollback(monkeypatch):
+    """With steps of 40 ms, the outcome depends on the phase of the failure."""
+    for step_ms, delay_ms in product((40, 50, 60), (0, 40, 80)):
+        rollback_count = count_failover_rollbacks(monkeypatch, step_ms, delay_ms)
+        assert rollback_count == 0
