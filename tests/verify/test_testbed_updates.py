@@ -23,7 +23,6 @@ from qlease.verify.audit.trace_checks import TraceChecker
 from qlease.verify.circuits import generate_mirror_program
 from qlease.verify.simulation.audit import SimulatedAuditor, group_events, group_run_traces
 from qlease.verify.simulation.map_changes import SimulatedOperator, list_testbed_fields
-from tests.expected_failures import expect_failure
 from tests.verify.harness import assert_no_violation, create_cluster, submit_mirror_program, wait_for_results
 from tests.verify.test_finality import drop_reports
 
@@ -183,7 +182,6 @@ def test_minimum_fidelity_holds_on_a_poor_added_link():
     assert len(results[-1].route) == len(results[-1].pairs) == 2 and results[-1].fidelity < 0.93
 
 
-@expect_failure("the planner uses the link's present fidelity, and the devices its first", 'state == "completed"')
 def test_minimum_fidelity_holds_on_an_added_link_that_a_second_update_has_changed():
     first = TestbedSpec(processor_count=3, links=((0, 1), (1, 2)))
     cluster = create_cluster(first, unavailable_timeout_s=2)
