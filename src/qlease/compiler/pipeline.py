@@ -153,10 +153,12 @@ def _compile_circuit(circuit: Circuit, submission: Submission, target: _Target) 
     """Compile for the declared testbed, and then record what the cluster needs to run the program with that version."""
     program, context, replace = _choose_program(circuit, submission, target), target.context, msgspec.structs.replace
     fields: dict[str, object] = {}
-    if program.demand.pair_noise is not None and context.numbered_links is not None:
-        fields["pair_noise"] = extract_pair_noise(target.testbed, context.numbered_links)
+    if (noise := program.demand.pair_noise) is not None and context.numbered_links is not None:
+        fields["pair_noise"] = noise = extract_pair_noise(target.testbed, context.numbered_links)
     if context.protocol_version >= RELEASE_0_8_VERSION:
         fields["pair_lifetime_ms"] = float(target.testbed.spec.pair_lifetime_ms)
+        if noise is not None and submission.noise is not None and submission.noise.initial_fidelity is not None:
+            fields["pair_noise"] = replace(noise, program_fidelity=float(submission.noise.initial_fidelity))
         if program.demand.deadline_s is not None and program.has_relaxing_waits:
             fields["has_relaxing_waits"] = True
         program = replace(program, changed_settings=context.list_changed_settings())

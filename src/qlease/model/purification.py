@@ -27,11 +27,13 @@ class PairNoise(msgspec.Struct, frozen=True):
     """The noise of a program's pairs, which later versions of the testbed do not change.
 
     The links below `link_stops[i]`, from the previous stop on, have `initial_fidelities[i]`.
+    `program_fidelity` is the `initial_fidelity` of the program's `noise`, which later links have too.
     """
 
     coherence_ns: int
     link_stops: tuple[int, ...]
     initial_fidelities: tuple[float, ...]
+    program_fidelity: float | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def link_count(self) -> int:
@@ -63,7 +65,8 @@ def add_later_links(noise: PairNoise, testbed: Testbed, first_fidelities: Mappin
     """
     stops, fidelities = [*noise.link_stops], [*noise.initial_fidelities]
     later_links = enumerate(testbed.links[noise.link_count :], noise.link_count)
-    for fidelity, links in groupby(first_fidelities.get(index, link.initial_fidelity) for index, link in later_links):
+    values = (first_fidelities.get(index, link.initial_fidelity) for index, link in later_links)
+    for fidelity, links in groupby(noise.program_fidelity or value for value in values):
         stops.append((stops[-1] if stops else 0) + len(list(links)))
         fidelities.append(fidelity)
     return PairNoise(noise.coherence_ns, tuple(stops), tuple(fidelities))
