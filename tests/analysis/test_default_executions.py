@@ -27,7 +27,7 @@ from qlease.model.testbed import BUILT_IN_TESTBEDS, LinkOverride, ProcessorOverr
 from qlease.model.time_units import MILLISECOND, SECOND
 from qlease.protocol.catalog_api import EstimateProgram, ExcludedDevices, SetDrained
 from qlease.protocol.estimates import AdmissionEstimate
-from qlease.protocol.versions import RELEASE_0_8_VERSION
+from qlease.protocol.versions import FIRST_GATED_VERSION, RELEASE_0_8_VERSION
 from qlease.scheduler.policy import PlacementPolicy
 from qlease.workloads.profiles import profile_submission
 from tests.expected_failures import expect_failure
@@ -574,6 +574,30 @@ def test_executions_cover_the_wait_at_a_join(statements):
     correlation = decay_probabilities.var() / decay_probabilities.mean() / (1 - decay_probabilities.mean())
     program = compile_source(source, JOIN_TESTBED, **JOIN_OPTIONS)
     assert 1 < program.demand.default_executions.shot_correlation / correlation < 10
+
+
+def test_join_adds_no_executions_on_links_that_almost_never_retry():
+    header, testbed = (
+        'OPENQASM 3; include "stdgates.inc"; qubit[64] q; bit[64] c;',
+        BUILT_IN_TESTBEDS["superconducting"],
+    )
+    options = {"partition": (0,) * 32 + (1,) * 32, "optimize": False}
+    chain, join = (
+        compile_source(f"{header} cz q[0], q[32]; {gates} c = measure q;", testbed, **options)
+        for gates in ("cz q[0], q[32];", "cz q[1], q[33]; cz q[0], q[1];")
+    )
+    assert join.demand.default_executions.join_wait_count == 2 and join.executions <= 2 * chain.executions
+
+
+@pytest.mark.parametrize("version", [FIRST_GATED_VERSION, RELEASE_0_8_VERSION])
+def test_program_with_pools_has_one_default_execution_and_a_note_until_the_upgrade(version):
+    context = CompileContext(settings=Settings(policy="reserve-after-herald"), protocol_version=version)
+    source = f"{HEADER} h q[0]; cx q[0], q[1]; cz q[0], q[1]; c = measure q;"
+    testbed = Testbed(replace(LINE, coordinator_round_trip_ms=(2, 2)))
+    program = compile_submission(Submission(source, partition=(0, 2), pinned=True), testbed, context)
+    is_upgraded = version == RELEASE_0_8_VERSION
+    assert (program.executions > 1) == is_upgraded
+    assert program.sampling_note is None if is_upgraded else "qlease cluster upgrade" in program.sampling_note
 
 
 @pytest.mark.parametrize(

@@ -21,6 +21,10 @@ from qlease.scheduler.performance.wait_model import estimate_shot_correlation, s
 
 # With `shots` omitted, the dependency chains of all executions take at most this long, times `time_scale`.
 DEFAULT_DURATION_S = 300
+_POOLING_NOTE = (
+    "the counts may scatter more than their binomial error: under reserve-after-herald, a program has one default "
+    "execution until `qlease cluster upgrade`"
+)
 
 
 class ExecutionPlan(NamedTuple):
@@ -28,7 +32,7 @@ class ExecutionPlan(NamedTuple):
 
     `refusal` is the message for explicit shots that do not.
     `can_mark_repetitions` is whether the cluster's protocol version has `Demand.repetition_count`, and `defaults` is
-    for `Demand.default_executions`.
+    for `Demand.default_executions`. `version_note` says that the protocol version allows too few executions.
     """
 
     shot_correlation: float
@@ -38,6 +42,7 @@ class ExecutionPlan(NamedTuple):
     can_mark_repetitions: bool = False
     refusal: str | None = None
     defaults: DefaultExecutions | msgspec.UnsetType = msgspec.UNSET
+    version_note: str | None = None
 
     def repeat_program(self, program: CompiledProgram, shots: int, is_batch: bool) -> CompiledProgram:
         """Return `program`, which has one execution, with as many as `shots` need."""
@@ -83,8 +88,7 @@ def plan_executions(
 
         routes = get_idle_planner(cluster_testbed, context).find_routes(demand)
     can_mark_repetitions = context.protocol_version >= RELEASE_0_8_VERSION
-    # Earlier versions keep a pool's pairs through a barrier, so that further executions would shift the mean.
-    has_pools = bool(demand.edges) and context.settings.is_pooling and can_mark_repetitions
+    has_pools = bool(demand.edges) and context.settings.is_pooling
     error_rate = sum_error_rates(demand, testbed)
     join_wait_count = count_join_waits(dependencies, testbed) if error_rate and demand.edges and testbed.links else 0.0
     if is_noise_wait_dependent(routes, testbed, has_pools):
@@ -92,6 +96,10 @@ def plan_executions(
             demand, routes, cluster_testbed, context.settings, error_rate, join_wait_count
         )
         barrier_ns = estimate_barrier_ns(testbed, demand)
+    if has_pools and not can_mark_repetitions:
+        # Earlier versions keep a pool's pairs through a barrier, so that further executions would shift the mean.
+        version_note = _POOLING_NOTE if count_executions(requested_shots, correlation) > 1 else None
+        return ExecutionPlan(0.0, requested_shots, 0, None, version_note=version_note)
     max_counts = {
         f"{MAX_EXECUTIONS:,} executions": MAX_EXECUTIONS,
         f"{MAX_TOTAL_OPERATIONS:,} operations": MAX_TOTAL_OPERATIONS // demand.operation_count,

@@ -290,6 +290,8 @@ def _add_sampling_plan(
             plan = msgspec.structs.replace(
                 plan, shots=executions.max_shots, note=join_notes(executions.note, plan.note)
             )
+        if plan.shots and executions.version_note:
+            plan = msgspec.structs.replace(plan, note=join_notes(executions.version_note, plan.note))
         is_reduced = plan.shots != executions.max_shots
         program = executions.repeat_program(program, plan.shots, is_batch) if is_reduced else repeated
     output_bytes = compute_output_bytes(program.circuit, plan.shots) + _estimate_discarded_bytes(program.demand, target)

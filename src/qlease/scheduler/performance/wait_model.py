@@ -59,7 +59,9 @@ def estimate_shot_correlation(
     # Given an exponential wait, the errors have a Poisson distribution. If their mean is m, the squared maximal
     # correlation of the two is m / (1 + m), and independent waits together have the largest of their values.
     dispersion_ns = _estimate_wait_dispersion_ns(links, routes, settings)
-    join_deviation_ns = math.sqrt(join_wait_count * dispersion_ns * _estimate_mean_wait_ns(links, routes))
+    # A join's wait is normal only if its chains expect a retry. Otherwise it is no longer than their retries' mean sum.
+    retries_ns = join_wait_count * dispersion_ns
+    join_deviation_ns = min(math.sqrt(retries_ns * _estimate_mean_wait_ns(links, routes)), retries_ns)
     error_count = idle_error_rate * max(dispersion_ns, _JOIN_DISPERSION_FACTOR * join_deviation_ns)
     terms_ns = _list_storage_times_ns(links, hop_count, routes.round_count, testbed, settings.is_pooling)
     if settings.is_pooling:
