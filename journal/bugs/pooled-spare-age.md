@@ -2,7 +2,7 @@
 
 A developer's lead, and independently the find of a model that tested error bars on a real cluster.
 
-**Symptom.** Under `reserve-after-herald`, a Bell pair behind 40 gates on another link scattered 5.3 times its binomial error. On the virtual clock, 8 of 41 random lines had over twice the modelled shot correlation, and one 239 times.
+**Symptom.** Under `reserve-after-herald`, a Bell pair behind 40 gates on another link scattered 5.3 times its binomial error. On the virtual clock, 8 of 44 random lines had over twice the modelled shot correlation, and one 239 times.
 
 **Cause.** The model let a spare's age vary by one generation time. A link keeps a spare to the end of its window and then replaces it, so the age is a sawtooth of the gate's start time.
 Any jitter moves it across the whole window. The lead blamed memory loss, which only supplied the jitter.
