@@ -168,6 +168,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [`service` on 400 hosts](service-at-scale.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Waits at full size](waits-at-full-size.md)
+- [Release 0.8.0 at full size](release-at-full-size.md)
 - [The cost per program outside the devices](cost-per-program.md)
 - [The wait of a small program on an idle cluster](idle-wait.md)
 - [The speed of the virtual clock](virtual-clock.md)
