@@ -1,9 +1,51 @@
 # Measurements for the releases
 
+## Version 0.8.0
+
+Each series ran on a fresh virtual machine with 32 AMD EPYC vCPUs, one cluster at a time: 5 coordinators, fsync on, `time_scale` 1, `reference`, and each version's default layout. The old version ran first in each round.
+No checked answer was wrong, and no program failed. [Performance](../docs/performance.md) has the commands and the main figures. Steal is the time for which a round waited for the machine's host, in vCPU-seconds.
+
+### The experiments
+
+Commit 341d11dd alternated with 0.7.0 (736c5182), and every command exited with status 0. To fit the time, `failover` had five trials instead of ten and one run of each fault, and the control of `overload` did not run.
+No round had more than 21 of steal. Each of the six audits covered 3.8 to 4.8 million pairs, without a violation. The controls of both versions broke P5's time limit.
+
+| `failover`, by coordinator | Recovery, ms | With 0.7.0 | Until the replicas vote, at worst, s | With 0.7.0 |
+|---|---|---|---|---|
+| `kill` | 124; 206; 193; 186; 204 | 139; 116; 140; 127; 157 | 3.5 | 3.5 |
+| `pause` | 332; 275; 321; 308; 303 | 253; 176; 248; 249; 195 | 0.12 | 0.13 |
+| `empty-disk` | 161; 115; 148; 192; 166 | 143; 165; 230; 152; 166 | 1.4 | 1.3 |
+| `empty-disk --trials 1`, six times in a later series | 141; 185; 145; 285; 109; 161 | 125; 131; 114; 141; 140; 148 | | |
+
+**Every pause took longer than the slowest one of 0.7.0.** A deposed leader no longer takes its shard back under load, so the last four trials each stopped two shards' leaders instead of one.
+That is not the whole cause, because the first trial stopped one and was the slowest. I did not find the rest.
+
+**The first trial of `empty-disk` had 116 rollbacks**, and 53,643/s during its outage of 2 s. No other trial of either version had one. The later series repeated that trial with its logs kept, and had no rollback, so the cause is unknown.
+Its third and fourth runs were in a round with 65 of steal, and the last two of 0.7.0 in one with 90.
+
+In `overload`, the peak was 75,722, 76,772 and 77,101/s, against 75,918, 77,033 and 76,805. The `deadlines` run made 45,937/s against 45,895, and both versions admitted and met all 93 deadlines.
+
+### 0.8.0 against the first version
+
+Commit 3f2fc3f2 alternated with 468ff5d, on the same Python interpreter. The rates were 70 and 48 programs/s, and each version generated its own circuits from the seed.
+
+```sh
+qlease bench WORKLOAD --rate RATE --seed 1131 --burst 200 --duration 26 --warm-up 10 --no-drain --set max_running_programs=200 --set max_queued_programs=20
+```
+
+| | Shards; workers | Rollbacks | CPU time per operation, us | First version: shards; workers | Rollbacks | CPU time, us |
+|---|---|---|---|---|---|---|
+| `adjacent`, 8 cores | 2; 3 | 0; 0; 0 | 78; 78; 76 | 1; 3 | 3,408; 3,049; 4,058 | 478; 465; 384 |
+| `mixed`, 8 cores | 2; 3 | 0; 0; 0 | 103; 97; 91 | 1; 3 | 3,269; 3,703; 4,464 | 571; 503; 560 |
+| `adjacent`, 32 cores | 5; 3 | 0; 0; 0 | 91; 87; 84 | 5; 12 | 1,155; 886; 929 | 514; 464; 461 |
+
+The medians of goodput differ 4.6, 3.9 and 1.3 times. The first version's rounds had 102, 23 and 5 of steal, and this version's under 0.3, which favors this version.
+`mixed` made only 45,638/s at seed 1131, without steal or a rollback. 0.7.0 did not run on that seed.
+
 ## Version 0.7.0
 
 Each series ran on a fresh virtual machine with 32 AMD EPYC vCPUs: 5 coordinators, fsync on, `time_scale` 1, `reference`, each version's default layout, and seeds that nothing was tuned on. The old version ran first in each round.
-No checked answer was wrong, and no program failed. [Performance](../docs/performance.md) has the commands, the goodput and the totals.
+No checked answer was wrong, and no program failed. [Performance](../docs/performance.md) has the commands, and [the last section](#070-against-060) the goodput and the totals.
 
 ### Against 0.6.0
 
@@ -46,6 +88,12 @@ qlease bench WORKLOAD --rate RATE --seed 811 --burst 200 --duration 22 --warm-up
 | `adjacent`, 32 cores | 5; 3 | 0; 0; 0 | 99.2 to 99.3 | 5; 12 | 1,100; 551; 920 | 98 to 99 |
 
 The first version's rounds waited 166, 80 and 28 vCPU-seconds for the host, and this version's 6, 2 and 0, which favors this version. Each version generated its own circuits from the seed.
+
+| Workload, cores | Remote operations/s with 0.7.0 | With the first version |
+|---|---|---|
+| `adjacent`, 8 | 66,744; 74,520; 74,100 | 10,298; 13,824; 20,479 |
+| `mixed`, 8 | 52,775; 49,618; 47,863 | 9,096; 12,123; 16,179 |
+| `adjacent`, 32 | 75,119; 75,661; 75,299 | 51,133; 53,879; 58,432 |
 
 ## Versions 0.4.0 and 0.5.0
 
