@@ -172,7 +172,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 - [The cost per program outside the devices](cost-per-program.md)
 - [The wait of a small program on an idle cluster](idle-wait.md)
 - [The speed of the virtual clock](virtual-clock.md)
-- [What the fixes of 0.6.0 cost](cost-of-correctness-fixes.md)
+- [What the fixes of 0.6.0 and 0.8.0 cost](cost-of-correctness-fixes.md)
 - [Benchmark workloads and their bound](benchmark-workloads.md)
 - [Waits, `service`, and a load generator in several processes](service-workload.md)
 - [Reproducing the failures at scale](scale-failures.md)

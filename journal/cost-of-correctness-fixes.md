@@ -1,4 +1,33 @@
-# What the fixes of 0.6.0 cost
+# What the fixes cost
+
+## The fixes of 0.8.0
+
+These are medians of the [alternating runs](release-measurements.md#version-080) with 0.7.0: 5 coordinators, fsync on and `time_scale` 1. Recovery is on 32 cores with 5 shards, and the rest on 8 cores with 2.
+They cover all changes together; no fix was timed alone.
+
+| | 0.7.0 | 0.8.0 | Change, % |
+|---|---|---|---|
+| `adjacent`, remote operations/s | 75,274 | 74,697 | -1 |
+| `mixed` | 48,876 | 48,690 | 0 |
+| `pinned` | 8,527 | 8,361 | -2 |
+| `adjacent`, CPU time per operation, us | 80 | 88 | +10 |
+| `mixed` | 103 | 103 | 0 |
+| `pinned` | 255 | 258 | +1 |
+| Admitted deadlines in `mixed`, all of them met | 67 | 57 | -15 |
+| A Bell circuit on an idle cluster, ms | 40 | 48 | +20 |
+| Bell circuits per second | 176 | 189 | +7 |
+| CPU time for each, ms | 16.0 | 21.2 | +33 |
+| 20 to 100 operations on an idle cluster, ms | 75 | 84 | +12 |
+| Such programs per second | 126 | 118 | -6 |
+| CPU time for each, ms | 35.9 | 49.3 | +37 |
+| Recovery from a leader's pause, ms | 248 | 308 | +24 |
+| From its kill, with or without its disk, ms | 148 | 176 | +19 |
+
+Small programs pay most, and the Bell circuit now misses its target of 45 ms. Of its 5 ms more CPU time, the ledger took 1.8, the catalog 1.1, the workers 0.9 and the relays 0.5.
+Logs now sync an [end marker](end-marker.md) and relays write heralds to disk, which probably explains part of that.
+In the earlier series at 341d11dd, the wait grew by 9% and the CPU time of the two families by 21% and 12%. The series had different machines and seeds, so they do not show whether the later commits added to it.
+
+## The fixes of 0.6.0
 
 0.5.0 (21f6e75) and f239aab ran alternately, three times each, on an otherwise idle machine: 32 cores, 5 coordinators, 5 shards, 20 workers, fsync on, `time_scale` 1.
 Nothing was tuned. No answer was wrong, and no program failed.
@@ -25,7 +54,7 @@ Goodput is unchanged, because the links limit it on this machine. CPU time grew 
 The relays account for 30 to 47% of that, since they now keep [copies of heralds](bugs/final-state-listed-late.md). Their time per operation grew from 5 to 13 us for `adjacent`, from 38 to 71 us for `mixed`
 and from 60 to 315 us for `pinned`, and their resident memory from 38 MiB to between 85 and 146 MiB. The planner's cost model was fitted to 0.5.0 on one-core hosts, and has not been measured again.
 
-## After the fairness, deadline and storage fixes
+### After the fairness, deadline and storage fixes
 
 0.5.0 and c13ddd5 ran in the same way, with `--window 20` and `--trials 1`. Again no answer was wrong, and no program failed.
 
@@ -46,7 +75,7 @@ and from 60 to 315 us for `pinned`, and their resident memory from 38 MiB to bet
 At ac48d06, all five experiments passed in one run each on 32 idle cores, `failover` with two trials. The peak was 75,074/s, light users were slowed 1.65 times, and the worst recovery took 279 ms.
 `duplicate-consumption` audited 6.7 million pairs through 20 failovers at over 68,000 reservations/s, without a violation.
 
-## Near the release
+### Near the release
 
 0.5.0 alternated in the same way with e003e84 for `adjacent`, and with 0816876 for the rest. The latter still had a preemption rule that was undone. No answer was wrong, and no program failed.
 

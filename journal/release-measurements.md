@@ -5,6 +5,18 @@
 Each series ran on a fresh virtual machine with 32 AMD EPYC vCPUs, one cluster at a time: 5 coordinators, fsync on, `time_scale` 1, `reference`, and each version's default layout. The old version ran first in each round.
 No checked answer was wrong, and no program failed. [Performance](../docs/performance.md) has the commands and the main figures. Steal is the time for which a round waited for the machine's host, in vCPU-seconds.
 
+### 0.8.0 against 0.7.0
+
+Commit 82316cc4 alternated with 736c5182 on 8 cores, with seeds 1141 to 1143. The first round of 0.7.0 had 10 of steal, and every other round under 0.6. Later commits, which include a change to the kernel's order of simultaneous operations, were not timed.
+On `mixed`, this version admitted 57, 56 and 72 deadlines, and 0.7.0 67, 60 and 83. Both met all of them. I did not find the cause of the 27 rollbacks in the second run of `mixed`.
+
+An earlier series ran only the small programs, at 341d11dd with seeds 1121 to 1123. This version's second round had 65 of steal, and 0.7.0's third 90.
+
+| | Idle wait, ms | With 0.7.0 | Programs/s | With 0.7.0 | CPU time per program, ms | With 0.7.0 |
+|---|---|---|---|---|---|---|
+| Bell circuit | 47; 50; 46 | 43; 41; 46 | 203; 169; 209 | 171; 178; 158 | 19.8; 24.8; 18.1 | 16.3; 15.6; 20.0 |
+| 20 to 100 operations on 3 to 10 qubits | 81; 81; 79 | 69; 79; 86 | 139; 118; 140 | 124; 128; 121 | 41.2; 47.2; 38.9 | 36.8; 36.3; 37.7 |
+
 ### The experiments
 
 Commit 341d11dd alternated with 0.7.0 (736c5182), and every command exited with status 0. To fit the time, `failover` had five trials instead of ten and one run of each fault, and the control of `overload` did not run.
@@ -18,7 +30,8 @@ No round had more than 21 of steal. Each of the six audits covered 3.8 to 4.8 mi
 | `empty-disk --trials 1`, six times in a later series | 141; 185; 145; 285; 109; 161 | 125; 131; 114; 141; 140; 148 | | |
 
 **Every pause took longer than the slowest one of 0.7.0.** A deposed leader no longer takes its shard back under load, so the last four trials each stopped two shards' leaders instead of one.
-That is not the whole cause, because the first trial stopped one and was the slowest. I did not find the rest.
+I first took that for the cause. But three single pauses of one leader, at 3f2fc3f2, recovered in 298, 357 and 368 ms, against 228, 228 and 203.
+That fits the [least grace of 90 ms](load-and-elections.md) that a loaded leader now announces. I did not measure a build without it.
 
 **The first trial of `empty-disk` had 116 rollbacks**, and 53,643/s during its outage of 2 s. No other trial of either version had one. The later series repeated that trial with its logs kept, and had no rollback, so the cause is unknown.
 Its third and fourth runs were in a round with 65 of steal, and the last two of 0.7.0 in one with 90.
@@ -40,7 +53,7 @@ qlease bench WORKLOAD --rate RATE --seed 1131 --burst 200 --duration 26 --warm-u
 | `adjacent`, 32 cores | 5; 3 | 0; 0; 0 | 91; 87; 84 | 5; 12 | 1,155; 886; 929 | 514; 464; 461 |
 
 The medians of goodput differ 4.6, 3.9 and 1.3 times. The first version's rounds had 102, 23 and 5 of steal, and this version's under 0.3, which favors this version.
-`mixed` made only 45,638/s at seed 1131, without steal or a rollback. 0.7.0 did not run on that seed.
+`mixed` made only 45,638/s at seed 1131, without steal or a rollback. That is the seed: three more alternating runs on it made 45,595, 45,898 and 45,471/s, and 0.7.0 46,863, 44,392 and 44,665. Their first round had 120 and 232 of steal.
 
 ## Version 0.7.0
 
