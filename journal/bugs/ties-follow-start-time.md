@@ -16,6 +16,9 @@
 | The first execution started from a stack of inputs in the order of the qubits' *last* operations, and later ones from a heap | Both start by descending row. Inputs are sorted in slices of 16,384 |
 | A link kept its booking turn from the previous execution or program | An execution that books routes resets the turns of its idle links |
 | A barrier dropped the stored spares, but not the one being generated | It cancels that order too |
+| A local operation within the horizon ends at once, and a later one by an event. So the lookahead, and thus any other program, decided the order and the slack of the gates behind equal delays | Simultaneous remote operations begin after all other events, by rank, and measure their slack then |
+
+An independent tester found the last cause after the other fixes: a program on other processors moved a qubit's decay from 0.048 to 0.069. It is now 0.049 and 0.048.
 
 All executions are then equal in 45 of 45 random circuits, 15 of them with pools.
 

@@ -3,7 +3,9 @@
 import numpy as np
 
 from qlease.analysis.virtual import VirtualCluster
+from qlease.model.program import Submission
 from qlease.model.settings import Settings
+from qlease.verify.simulated_cluster import SimulatedCluster, build_layout
 from tests.verify.harness import build_line_testbed
 
 CERTAIN_LINKS = {"success_probability": 1, "memory_loss_probability": 0, "coordinator_round_trip_ms": (1, 1)}
@@ -48,3 +50,22 @@ def test_links_keep_no_booking_turn_through_a_barrier():
     operands = [(2, 5), (9, 7), (9, 1), (9, 0), (7, 4), (8, 3), (3, 7), (8, 9), (7, 6), (2, 3)]
     gates = "".join(f"cz q[{first}], q[{second}];" for first, second in operands)
     assert_executions_are_equal(testbed, f"x q; {gates} bit[10] m = measure q;", [qubit % 3 for qubit in range(10)])
+
+
+def list_gate_orders(lookahead_ms):
+    """Half of the qubits wait in one delay before their remote gates, and the others in two."""
+    testbed = build_line_testbed(2, attempt_period_us=1000, t1_ms=100, **CERTAIN_LINKS)
+    plain, echo = "x q[{0}]; delay[40ms] q[{0}];", "delay[20ms] q[{0}]; x q[{0}]; delay[20ms] q[{0}];"
+    waits = "".join((echo if qubit % 8 >= 4 else plain).format(qubit) for qubit in range(16))
+    source = f'OPENQASM 3; include "stdgates.inc"; qubit[16] q; {waits} cz q[0:7], q[8:15]; bit c = measure q[7];'
+    cluster = SimulatedCluster(
+        build_layout(testbed, 2, coordinator_count=1, settings=Settings(lookahead_ms=lookahead_ms))
+    )
+    job = cluster.submit(Submission(source, partition=(0,) * 8 + (1,) * 8, pinned=True, executions=1, optimize=False))
+    assert cluster.run_until_done()
+    results = [result for result in cluster.read_results(job) if result.pairs]
+    return tuple(result.operation for result in sorted(results, key=lambda result: result.measured_at))
+
+
+def test_lookahead_does_not_change_the_order_of_simultaneous_gates():
+    assert len({list_gate_orders(lookahead_ms) for lookahead_ms in (0.0, 15.0, 30.0, 45.0, 100.0)}) == 1

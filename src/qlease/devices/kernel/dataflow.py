@@ -12,7 +12,7 @@ from qlease.devices.kernel.jit import jit
 from qlease.devices.kernel.joins import OPERATION_SPACE, ROW_SPACE, find_join, remove_join
 from qlease.devices.kernel.routes import create_attempt
 from qlease.devices.kernel.tables import (
-    BEGIN_ATTEMPT,
+    BEGIN_OPERATION,
     EDGES_PER_TASK,
     FINISH_ROW,
     FOLLOW_EDGES,
@@ -178,12 +178,21 @@ def _match_ends(tables: Tables, run: int, execution: int, index: int, signal_cou
             join.time_ns,
             join.value,
         )
-    ready_ns = max(ready_ns, join.time_ns)
+    event = create_node(tables, max(ready_ns, join.time_ns, counters.now_ns), BEGIN_OPERATION, attempt_index, index)
     remove_join(tables, join_index)
-    slack_ns = _measure_slack_ns(tables, attempt_index, row.path_ns - execution * record.execution_path_ns)
-    slack_ns = min(_SLACK_FACTOR * min(slack_ns, counters.max_slack_ns), counters.max_slack_ns)
-    attempt.deadline_ns = ready_ns + record.allowance_ns + slack_ns
-    schedule_event(tables, ready_ns, BEGIN_ATTEMPT, attempt_index, 0)
+    # The horizon decides when the ends are matched. So simultaneous operations begin after all other events, by rank.
+    tables.nodes[event].order = NEVER_NS // 2 + execution * record.operation_count + row.rank
+    insert_event(tables, event)
+
+
+@jit
+def set_first_deadline(tables: Tables, attempt_index: int, row_index: int) -> None:
+    """Call this when the operation of row `row_index` begins, so that the horizon does not change its slack."""
+    attempt, max_slack_ns = tables.attempts[attempt_index], tables.counters[0].max_slack_ns
+    record = tables.runs[attempt.run]
+    path_ns = tables.rows[record.first_row + row_index].path_ns - attempt.execution * record.execution_path_ns
+    slack_ns = min(_SLACK_FACTOR * min(_measure_slack_ns(tables, attempt_index, path_ns), max_slack_ns), max_slack_ns)
+    attempt.deadline_ns = max(attempt.first_ready_ns, attempt.second_ready_ns) + record.allowance_ns + slack_ns
 
 
 @jit

@@ -47,6 +47,9 @@ def _dispatch_node(tables: Tables, index: int) -> None:
         follow_frame_edges(tables, owner, execution, argument, value, time_ns)
     elif kind == kinds.FRAME_OUTPUT:
         dataflow.deliver_frame_output(tables, owner, execution, argument, time_ns)
+    elif kind == kinds.BEGIN_OPERATION:
+        dataflow.set_first_deadline(tables, owner, argument)
+        booking.begin_attempt(tables, owner)
     elif kind == kinds.BEGIN_ATTEMPT:
         booking.begin_attempt(tables, owner)
     elif kind == kinds.BIRTH:

@@ -49,12 +49,13 @@ DROP_SPARE: Final = 16
 END_ROUND: Final = 17
 BEGIN_EXCLUSION: Final = 18
 END_EXCLUSION: Final = 19
-FIRST_DEVICE_KIND: Final = 20
-BIRTH: Final = 20
-HERALD: Final = 21
-RELEASE_SLOTS: Final = 22
-WAKE_WAITERS: Final = 23
-FILL_POOL: Final = 24
+BEGIN_OPERATION: Final = 20
+FIRST_DEVICE_KIND: Final = 21
+BIRTH: Final = 21
+HERALD: Final = 22
+RELEASE_SLOTS: Final = 23
+WAKE_WAITERS: Final = 24
+FILL_POOL: Final = 25
 
 # How a route of several hops is claimed.
 WINDOW: Final = 0
