@@ -25,8 +25,9 @@ That ratio is then up to 0.87 standard deviations of the difference, and grows w
 | 200 random gates on 8 qubits | 52 | 205 |
 
 **A regression.** On `superconducting`, whose links retry once in 1,000 pairs, the normal approximation gave ordinary circuits 5 to 171 executions instead of one, and an independent tester's submissions were refused.
-The deviation is now at most the mean time of the chains' retries. So the model leaves out a retry that one execution in hundreds has, which the added executions did not sample either.
-`test_join_adds_no_executions_on_links_that_almost_never_retry` shows it.
+My first repair limited the deviation to the mean time of the retries. The next tester then measured 2.5 times the binomial error on links that retry 2% of their attempts, without readout errors.
+A rare wait's variance over its mean is one whole retry. What makes it harmless on `superconducting` is the readout error, so the model now adds that to the mean.
+`test_join_adds_no_executions_on_links_that_almost_never_retry` and `test_executions_cover_a_rare_retry_at_a_join` show the two sides.
 
 **Not modelled.** A gate's queue behind the program's other gates on its link counts as one wait. The summed error rate of all those gates' qubits offsets that, by my estimate for up to 16 gates at once.
 

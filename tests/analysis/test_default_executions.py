@@ -589,6 +589,23 @@ def test_join_adds_no_executions_on_links_that_almost_never_retry():
     assert join.demand.default_executions.join_wait_count == 2 and join.executions <= 2 * chain.executions
 
 
+@pytest.mark.parametrize("gate_count", [1, 2, 5])
+def test_executions_cover_a_rare_retry_at_a_join(gate_count):
+    """A retry in only one of the chains makes the excited qubit wait for 10 ms, and else it hardly waits."""
+    testbed = replace(JOIN_TESTBED, success_probability=0.98, attempt_period_us=10_000, memory_loss_probability=0)
+    source = build_join_source("cz q[0], q[1]; cz q[2], q[3];" * gate_count + "x q[1]; cz q[1], q[2];")
+    correlation = compile_source(source, testbed, **JOIN_OPTIONS).demand.default_executions.shot_correlation
+    qubit_count, decay_probability = 4, 10 / testbed.t1_ms
+    assert correlation == pytest.approx(qubit_count * decay_probability, rel=0.1)
+
+
+def test_points_of_a_batch_with_pools_and_relaxation_run_in_turn_before_the_upgrade():
+    context = CompileContext(settings=Settings(policy="reserve-after-herald"), protocol_version=FIRST_GATED_VERSION)
+    submission = Submission(ROTATION, bindings={"theta": (0.5,) * 40}, shots=100, partition=(0, 1))
+    (program,) = compile_batch(submission, Testbed(PAIR), context=context)
+    assert program.executions == 40 and program.demand.barrier_ns > 0
+
+
 @pytest.mark.parametrize("version", [FIRST_GATED_VERSION, RELEASE_0_8_VERSION])
 def test_program_with_pools_has_one_default_execution_and_a_note_until_the_upgrade(version):
     context = CompileContext(settings=Settings(policy="reserve-after-herald"), protocol_version=version)

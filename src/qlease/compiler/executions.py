@@ -99,7 +99,8 @@ def plan_executions(
     if has_pools and not can_mark_repetitions:
         # Earlier versions keep a pool's pairs through a barrier, so that further executions would shift the mean.
         version_note = _POOLING_NOTE if count_executions(requested_shots, correlation) > 1 else None
-        return ExecutionPlan(0.0, requested_shots, 0, None, version_note=version_note)
+        barrier_ns *= is_noise_wait_dependent(routes, testbed, False)
+        return ExecutionPlan(0.0, requested_shots, barrier_ns, None, version_note=version_note)
     max_counts = {
         f"{MAX_EXECUTIONS:,} executions": MAX_EXECUTIONS,
         f"{MAX_TOTAL_OPERATIONS:,} operations": MAX_TOTAL_OPERATIONS // demand.operation_count,

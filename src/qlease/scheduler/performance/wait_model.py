@@ -59,10 +59,15 @@ def estimate_shot_correlation(
     # Given an exponential wait, the errors have a Poisson distribution. If their mean is m, the squared maximal
     # correlation of the two is m / (1 + m), and independent waits together have the largest of their values.
     dispersion_ns = _estimate_wait_dispersion_ns(links, routes, settings)
-    # A join's wait is normal only if its chains expect a retry. Otherwise it is no longer than their retries' mean sum.
-    retries_ns = join_wait_count * dispersion_ns
-    join_deviation_ns = min(math.sqrt(retries_ns * _estimate_mean_wait_ns(links, routes)), retries_ns)
-    error_count = idle_error_rate * max(dispersion_ns, _JOIN_DISPERSION_FACTOR * join_deviation_ns)
+    if retries_ns := join_wait_count * dispersion_ns * bool(idle_error_rate):
+        variance = retries_ns * _estimate_mean_wait_ns(links, routes)
+        # A join's wait is normal if its chains expect a retry, and otherwise it is one rare retry.
+        wait_ns = min(math.sqrt(variance) / _JOIN_DISPERSION_FACTOR, retries_ns)
+        # Every statistic has readout errors too, which are as many as those of a constant wait.
+        readout_error = _find_min_readout_error(testbed) if noise.readout_error is None else noise.readout_error
+        wait_ns += readout_error * sum(demand.qubit_counts) / idle_error_rate
+        dispersion_ns = max(dispersion_ns, variance / wait_ns)
+    error_count = idle_error_rate * dispersion_ns
     terms_ns = _list_storage_times_ns(links, hop_count, routes.round_count, testbed, settings.is_pooling)
     if settings.is_pooling:
         terms_ns.append(2 * hop_count * _estimate_spare_age_deviation_ns(demand, links, routes, testbed))
@@ -76,6 +81,11 @@ def estimate_shot_correlation(
 def _list_distinct_links(testbed: Testbed) -> tuple[LinkSpec, ...]:
     """Return one link for each set of parameters, so that the time per program does not grow with the testbed."""
     return tuple({link._replace(ends=(0, 0)): link for link in testbed.links}.values())
+
+
+@functools.lru_cache(maxsize=8)
+def _find_min_readout_error(testbed: Testbed) -> float:
+    return min(processor.noise.readout_error for processor in testbed.processors)
 
 
 def sum_error_rates(demand: Demand, testbed: Testbed) -> float:
