@@ -9,7 +9,7 @@ Once the original was upgraded, it gave 404 for those 4, and its take-over erase
 
 **Fix.** Until `cluster upgrade`, a deployment's leader begins a new instance if its `location.json` is newer than the registered instance's `copy_time_us`. A take-over needs `cluster upgrade`, so neither a later leader nor a replaced disk undoes one.
 
-**Cost.** A rolling upgrade can begin one instance for each coordinator. Each reads the store again, but [serves meanwhile](upgrade-hid-programs-while-the-store-was-down.md).
+**Cost.** A rolling upgrade can begin one instance for each coordinator. Each [must read the store](upgrade-hid-programs-while-the-store-was-down.md) before it serves inherited programs.
 A backup from before `cluster upgrade` may not name the last instance, and then [undoes its deletions](backup-from-before-the-upgrade-undoes-deletions.md) until the take-over.
 
 **Test.** `test_deletion_in_a_copy_made_after_a_rollback_does_not_reach_the_upgraded_original` in `tests/archive/test_copies.py`. The case that showed the bug also passed on a real deployment, in one run.

@@ -27,7 +27,7 @@ from tests.archive.harness import (
     run_from_disks,
     wait_until,
 )
-from tests.expected_failures import expect_failure
+from tests.expected_failures import expect_error, expect_failure
 from tests.verify.harness import build_line_testbed
 
 COPY_KINDS = ["restore", "directory"]
@@ -680,7 +680,11 @@ def test_deletion_in_a_copy_made_after_a_rollback_does_not_reach_the_upgraded_or
         assert harness.list_ids(cluster) == [job.id] and is_in_store(cluster, job)
 
 
-@pytest.mark.parametrize(("is_restored", "leader_count"), [(False, 1), (False, 2), (True, 1), (True, 2)])
+LOOKS_LIKE_A_COPY = expect_error("a host that 0.7.0 ran may be a copy", UnavailableError, "were deleted")
+
+
+@pytest.mark.parametrize("leader_count", [1, 2])
+@pytest.mark.parametrize("is_restored", [pytest.param(False, marks=LOOKS_LIKE_A_COPY), True])
 def test_leader_that_was_upgraded_later_needs_the_store_only_after_a_restore(is_restored, leader_count):
     with harness.use_small_limits():
         convert_to_release_0_7(cluster := create_cluster_before_upgrade(), ["researcher"])

@@ -59,8 +59,8 @@ class EarlierDeletions:
     async def wait_for_check(self) -> None:
         if not await self._access.runner.wait_for(self._checked, FETCH_TIMEOUT_NS):
             raise UnavailableError(
-                "this cluster is restored or copied, and has not read from its archive which programs were deleted "
-                "since; if that store is gone, run `qlease archive set none`",
+                "this cluster is restored, copied or being upgraded, and has not read from its archive which programs "
+                "were deleted since; if that store is gone, run `qlease archive set none`",
                 retry_after_s=1.0,
             )
 

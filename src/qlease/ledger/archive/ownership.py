@@ -80,17 +80,12 @@ class Ownership:
             earlier_ids = [item for item in self.lineage.instance_ids if item != self.instance.id]
             previous_id = earlier_ids[-1] if earlier_ids else self.instance.group
             last_submission = {} if self.is_founder else {previous_id: self._state.record.last_submitted_us}
-            inherited_before_us = self._access.runner.replica.read_log_time() // 1000
-            if self.instance.is_precautionary:
-                # Its reads wait for the store only if those of the previous instance did.
-                is_waiting = self._state.record.archive_policy.url in self.lineage.unchecked_urls
-                inherited_before_us = self.lineage.inherited_before_us if is_waiting else 0
             await self._commit_lineage(
                 instance_ids=[*earlier_ids, self.instance.id],
                 last_submissions_us=last_submission | self.lineage.last_submissions_us,
                 recount_groups=self._list_groups(),
                 copy_time_us=self.instance.copy_time_us,
-                inherited_before_us=inherited_before_us,
+                inherited_before_us=self._access.runner.replica.read_log_time() // 1000,
                 unchecked_urls=self.lineage.urls if earlier_ids else [],
             )
 

@@ -63,7 +63,7 @@ class Lineage(msgspec.Struct, frozen=True):
     Only `founder_id` claims the bundles of 0.7.0 without an admin's request. The stores at `urls` have had an identity.
     `foreign_origins` had another owner at their last check. The user rows of `recount_groups` may count too much.
     `copy_time_us` is the Unix time at which a leader in a copied directory last began an instance, or 0.
-    Earlier instances may have deletions in `unchecked_urls`. Programs from before `inherited_before_us` wait for those.
+    Earlier instances may have deleted programs from before the log time `inherited_before_us`, in `unchecked_urls`.
     The stores at `unsearched_urls` may have orphans without a row. `last_submissions_us` has, by earlier instance, the
     last submission when the next one began; the shard's name stands for those from before the first row.
     """

@@ -26,7 +26,6 @@ class Instance(NamedTuple):
 
     `directory_time_us` is the Unix time since which its data directory has certainly existed.
     `copy_time_us` is as in `Lineage`. If `has_own_directory_time`, the other replicas have another `directory_time_us`.
-    If `is_precautionary`, nothing shows a copy or a restore since the previous instance, as in a rolling upgrade.
     """
 
     cluster_id: str
@@ -36,7 +35,6 @@ class Instance(NamedTuple):
     directory_time_us: int
     copy_time_us: int = 0
     has_own_directory_time: bool = False
-    is_precautionary: bool = False
 
 
 class Claim(NamedTuple):

@@ -103,18 +103,14 @@ class ArchiveService:
         self._copy_time_us = 0 if lineage is None else lineage.copy_time_us
         copied_us = self.driver.copied_us
         may_roll_back = self._state.layout.protocol_version < RELEASE_0_8_VERSION
-        is_precautionary = False
         if lineage is not None and may_roll_back and not self.driver.directory_id:
-            is_registered = lineage.instance_ids[-1:] == [self._build_instance().id]
-            is_precautionary = is_registered and copied_us <= self._copy_time_us
             # A host that only 0.7.0 had run when the instance began had no `location.json` to reveal a copy since then.
             copied_us = max(copied_us, self.driver.directory_time_us)
         if copied_us > self._copy_time_us:
             # The other replicas of a copy have started by now, so none of them begins yet another instance.
             self._copy_time_us = max(copied_us, self._replica.environment.read_wall_clock() // 1000)
         access = StoreAccess(TaskRunner(self._replica), self._open_store, self._submit_job, self.verifier)
-        instance = self._build_instance()._replace(is_precautionary=is_precautionary)
-        ownership = Ownership(access, self._state, self.reader.rows, instance, self._begin_copy)
+        ownership = Ownership(access, self._state, self.reader.rows, self._build_instance(), self._begin_copy)
         return ArchiveLeader(access, self._state, self.reader, self._fetcher, ownership)
 
     def _begin_copy(self) -> Instance:
