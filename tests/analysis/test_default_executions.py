@@ -576,12 +576,13 @@ def test_executions_cover_the_wait_at_a_join(statements):
     assert 1 < program.demand.default_executions.shot_correlation / correlation < 10
 
 
-def test_join_adds_no_executions_on_links_that_almost_never_retry():
+@pytest.mark.parametrize("noise", [None, ProgramNoise(readout_error=0)])
+def test_join_adds_no_executions_on_links_that_almost_never_retry(noise):
     header, testbed = (
         'OPENQASM 3; include "stdgates.inc"; qubit[64] q; bit[64] c;',
         BUILT_IN_TESTBEDS["superconducting"],
     )
-    options = {"partition": (0,) * 32 + (1,) * 32, "optimize": False}
+    options = {"partition": (0,) * 32 + (1,) * 32, "optimize": False, "noise": noise}
     chain, join = (
         compile_source(f"{header} cz q[0], q[32]; {gates} c = measure q;", testbed, **options)
         for gates in ("cz q[0], q[32];", "cz q[1], q[33]; cz q[0], q[1];")
@@ -592,7 +593,8 @@ def test_join_adds_no_executions_on_links_that_almost_never_retry():
 @pytest.mark.parametrize("gate_count", [1, 2, 5])
 def test_executions_cover_a_rare_retry_at_a_join(gate_count):
     """A retry in only one of the chains makes the excited qubit wait for 10 ms, and else it hardly waits."""
-    testbed = replace(JOIN_TESTBED, success_probability=0.98, attempt_period_us=10_000, memory_loss_probability=0)
+    fields = {"success_probability": 0.98, "attempt_period_us": 10_000, "memory_loss_probability": 0}
+    testbed = replace(JOIN_TESTBED, measurement_duration_us=1, **fields)
     source = build_join_source("cz q[0], q[1]; cz q[2], q[3];" * gate_count + "x q[1]; cz q[1], q[2];")
     correlation = compile_source(source, testbed, **JOIN_OPTIONS).demand.default_executions.shot_correlation
     qubit_count, decay_probability = 4, 10 / testbed.t1_ms

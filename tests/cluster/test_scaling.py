@@ -27,6 +27,9 @@ def run_deployment(testbed_name, host_count, goodput):
     assert [list(job.status.counts) for job in cluster.jobs] == [[job.expected] for job in cluster.jobs]
     traffic = {}
     for name, item in cluster.get_traffic().items():
+        if name == "worker-0" and layout.regional_controllers:
+            # The backbone must reach the controller of each region. Its other peers and all its messages count.
+            item = item._replace(peer_count=item.peer_count - len(layout.regional_controllers))
         traffic.setdefault(get_role(name), []).append(item)
     return traffic
 

@@ -63,9 +63,10 @@ def estimate_shot_correlation(
         variance = retries_ns * _estimate_mean_wait_ns(links, routes)
         # A join's wait is normal if its chains expect a retry, and otherwise it is one rare retry.
         wait_ns = min(math.sqrt(variance) / _JOIN_DISPERSION_FACTOR, retries_ns)
-        # Every statistic has readout errors too, which are as many as those of a constant wait.
-        readout_error = _find_min_readout_error(testbed) if noise.readout_error is None else noise.readout_error
-        wait_ns += readout_error * sum(demand.qubit_counts) / idle_error_rate
+        # A measured qubit also relaxes during its measurement. Its readout errors count as a constant wait too.
+        measurement_ns, readout_error = _find_best_measurement(testbed)
+        readout_error = readout_error if noise.readout_error is None else noise.readout_error
+        wait_ns += measurement_ns + readout_error * sum(demand.qubit_counts) / idle_error_rate
         dispersion_ns = max(dispersion_ns, variance / wait_ns)
     error_count = idle_error_rate * dispersion_ns
     terms_ns = _list_storage_times_ns(links, hop_count, routes.round_count, testbed, settings.is_pooling)
@@ -84,8 +85,10 @@ def _list_distinct_links(testbed: Testbed) -> tuple[LinkSpec, ...]:
 
 
 @functools.lru_cache(maxsize=8)
-def _find_min_readout_error(testbed: Testbed) -> float:
-    return min(processor.noise.readout_error for processor in testbed.processors)
+def _find_best_measurement(testbed: Testbed) -> tuple[int, float]:
+    """Return the shortest duration of a measurement, and the lowest readout error."""
+    specs = testbed.processors
+    return min(spec.measurement_duration_ns for spec in specs), min(spec.noise.readout_error for spec in specs)
 
 
 def sum_error_rates(demand: Demand, testbed: Testbed) -> float:
