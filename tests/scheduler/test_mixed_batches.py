@@ -164,6 +164,21 @@ def test_named_deadline_is_within_every_limit_of_an_idle_cluster(demands, deadli
     assert len(admit_demands(scheduler, "ada", set_deadline(deadline_s, *demands))) == len(demands)
 
 
+@pytest.mark.parametrize("deadline_s", [None, 600.0])
+def test_repeated_batch_has_all_members_in_the_table_if_one_ends_while_it_is_planned(deadline_s):
+    scheduler = Scheduler(SMALL)
+    demands = set_deadline(deadline_s, *(build_demand(list_chain_edges(count)) for count in (2, 3, 4, 5)))
+    programs = admit_demands(scheduler, "ada", demands)
+    scheduler.finish_programs(*programs[:2])
+    repeats = [ScheduledProgram(item.id, "ada", item.demand, scheduler.time_s) for item in programs]
+    steps = scheduler.admission.admit_program(*repeats)
+    next(steps)
+    scheduler.finish_programs(programs[2])
+    run_steps(steps)
+    assert scheduler.table.programs.keys() == {item.id for item in programs}
+    scheduler.dispatcher.validate_state()
+
+
 def list_similar_demands(count):
     demand = replace(build_demand(list_chain_edges(10), remote_count=9, qubit_count=1), local_path_ns=SECOND)
     return [replace(demand, operation_count=demand.operation_count + index) for index in range(count)]

@@ -99,8 +99,9 @@ class Admission:
         starts = {} if deadline_s is not None else (yield from self._plan_other_circuits(programs))
         plan, blocker = starts[program] = yield from self.plan_admission(program)
         is_outdated = bool(sequence_plans) and network is not dispatcher.network
-        if is_outdated or any(member.id in table.programs for member in programs):
-            yield from self.admit_program(*programs)
+        # Meanwhile another request may have added a member, and a known one may have ended. The caller commits all.
+        if is_outdated or programs != [member for member in members if member.id not in table.programs]:
+            yield from self.admit_program(*members)
             return
         # Other programs may have been admitted between the steps above.
         self.memory.check_programs(programs)
