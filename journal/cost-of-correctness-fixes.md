@@ -7,25 +7,25 @@ They cover all changes together; no fix was timed alone.
 
 | | 0.7.0 | 0.8.0 | Change, % |
 |---|---|---|---|
-| `adjacent`, remote operations/s | 75,274 | 74,697 | -1 |
-| `mixed` | 48,876 | 48,690 | 0 |
-| `pinned` | 8,527 | 8,361 | -2 |
-| `adjacent`, CPU time per operation, us | 80 | 88 | +10 |
-| `mixed` | 103 | 103 | 0 |
-| `pinned` | 255 | 258 | +1 |
-| Admitted deadlines in `mixed`, all of them met | 67 | 57 | -15 |
-| A Bell circuit on an idle cluster, ms | 40 | 48 | +20 |
-| Bell circuits per second | 176 | 189 | +7 |
-| CPU time for each, ms | 16.0 | 21.2 | +33 |
-| 20 to 100 operations on an idle cluster, ms | 75 | 84 | +12 |
-| Such programs per second | 126 | 118 | -6 |
-| CPU time for each, ms | 35.9 | 49.3 | +37 |
+| `adjacent`, remote operations/s | 75,410 | 75,572 | 0 |
+| `mixed` | 48,687 | 48,133 | -1 |
+| `pinned` | 8,618 | 8,569 | -1 |
+| `adjacent`, CPU time per operation, us | 74 | 77 | +4 |
+| `mixed` | 91 | 102 | +12 |
+| `pinned` | 224 | 240 | +7 |
+| Admitted deadlines in `mixed`, all of them met | 65 | 59 | -9 |
+| A Bell circuit on an idle cluster, ms | 45 | 43 | -4 |
+| Bell circuits per second | 175 | 217 | +24 |
+| CPU time for each, ms | 16.4 | 17.9 | +9 |
+| 20 to 100 operations on an idle cluster, ms | 73 | 77 | +5 |
+| Such programs per second | 130 | 155 | +19 |
+| CPU time for each, ms | 34.2 | 36.5 | +7 |
 | Recovery from a leader's pause, ms | 248 | 308 | +24 |
 | From its kill, with or without its disk, ms | 148 | 176 | +19 |
 
-Small programs pay most, and the Bell circuit now misses its target of 45 ms. Of its 5 ms more CPU time, the ledger took 1.8, the catalog 1.1, the workers 0.9 and the relays 0.5.
+Small programs paid more in the series at 82316cc4: the Bell circuit waited 48 ms against 40, and the two families took 33% and 37% more CPU time. Of the Bell circuit's 5 ms more CPU time there, the ledger took 1.8, the catalog 1.1, the workers 0.9 and the relays 0.5.
 Logs now sync an [end marker](end-marker.md) and relays write heralds to disk, which probably explains part of that.
-In the earlier series at 341d11dd, the wait grew by 9% and the CPU time of the two families by 21% and 12%. The series had different machines and seeds, so they do not show whether the later commits added to it.
+In the earlier series at 341d11dd, the wait grew by 9% and the CPU time of the two families by 21% and 12%. Each series had another machine, so they do not show whether the commits between them changed that.
 
 ## The fixes of 0.6.0
 

@@ -7,8 +7,27 @@ No checked answer was wrong, and no program failed. [Performance](../docs/perfor
 
 ### 0.8.0 against 0.7.0
 
-Commit 82316cc4 alternated with 736c5182 on 8 cores, with seeds 1141 to 1143. The first round of 0.7.0 had 10 of steal, and every other round under 0.6. Later commits, which include a change to the kernel's order of simultaneous operations, were not timed.
+The manual's series is of commit 772cd29f, which includes the kernel's new order of simultaneous operations. It alternated with 736c5182 on 8 cores, with seeds 1141 to 1143, and no round had more than 0.3 of steal.
+Its medians of goodput are 1.00, 0.99 and 0.99 of 0.7.0's on `adjacent`, `mixed` and `pinned`, against 0.99, 1.00 and 0.98 in the series below. The worst single run, the first of `mixed`, is 3.5% below 0.7.0's.
+On `mixed`, it admitted 59, 56 and 64 deadlines, and 0.7.0 65, 60 and 72. Both met all of them.
+
+**Its second round had 15, 86 and 2 rollbacks** in the three workloads, with 0.1 of steal, and 0.7.0 had none. `mixed` rolled back with that seed in both series. I kept no logs, so the cause is unknown.
+
+Before that change, commit 82316cc4 ran with the same commands and seeds on another machine. The first round of 0.7.0 had 10 of steal, and every other round under 0.6.
 On `mixed`, this version admitted 57, 56 and 72 deadlines, and 0.7.0 67, 60 and 83. Both met all of them. I did not find the cause of the 27 rollbacks in the second run of `mixed`.
+
+| Workload | Target | Remote operations/s | With 0.7.0 | CPU time per operation, us | With 0.7.0 |
+|---|---|---|---|---|---|
+| `adjacent` | 75,000 | 74,716; 74,014; 74,697 | 74,375; 75,524; 75,274 | 88; 91; 85 | 86; 80; 80 |
+| `mixed` | 48,000 | 49,942; 47,611; 48,690 | 48,131; 48,876; 48,962 | 108; 103; 94 | 122; 97; 103 |
+| `pinned` | 8,800 | 7,898; 8,361; 8,634 | 7,918; 8,527; 8,746 | 290; 258; 236 | 344; 255; 229 |
+
+| | Idle wait, ms | Programs/s | CPU time per program, ms |
+|---|---|---|---|
+| Bell circuit | 46; 52; 48 | 189; 173; 203 | 21.2; 23.3; 19.7 |
+| The same with 0.7.0 | 40; 40; 44 | 184; 176; 175 | 13.8; 16.0; 16.7 |
+| 20 to 100 operations on 3 to 10 qubits | 84; 78; 88 | 118; 126; 117 | 49.3; 46.8; 50.8 |
+| The same with 0.7.0 | 75; 74; 80 | 132; 126; 120 | 33.2; 35.9; 40.7 |
 
 An earlier series ran only the small programs, at 341d11dd with seeds 1121 to 1123. This version's second round had 65 of steal, and 0.7.0's third 90.
 
