@@ -7,7 +7,7 @@ from qlease.cluster.deployment.planner import plan_deployment
 from qlease.cluster.options import ClusterOptions
 from qlease.model.testbed import BUILT_IN_TESTBEDS
 from qlease.model.time_units import MILLISECOND, SECOND
-from qlease.protocol.layout import get_role
+from qlease.protocol.layout import get_role, get_worker_name
 from qlease.verify.simulated_cluster import SimulatedCluster
 from qlease.workloads.generation import WorkloadOptions, generate_workload
 
@@ -27,8 +27,9 @@ def run_deployment(testbed_name, host_count, goodput):
     assert [list(job.status.counts) for job in cluster.jobs] == [[job.expected] for job in cluster.jobs]
     traffic = {}
     for name, item in cluster.get_traffic().items():
-        if name == "worker-0" and layout.regional_controllers:
-            # The backbone must reach the controller of each region. Its other peers and all its messages count.
+        if layout.regional_controllers and name == get_worker_name(layout.controller):
+            # The backbone reaches the controller of each region, so its peers have a test of their own.
+            traffic["backbone"] = [item]
             item = item._replace(peer_count=item.peer_count - len(layout.regional_controllers))
         traffic.setdefault(get_role(name), []).append(item)
     return traffic
@@ -52,3 +53,8 @@ def traffic_by_testbed():
 def test_busiest_node_does_not_grow_with_the_cluster(traffic_by_testbed, role, testbeds, quantity):
     small, large = (max(getattr(item, quantity) for item in traffic_by_testbed[name][role]) for name in testbeds)
     assert large < 2 * small
+
+
+def test_backbone_has_few_peers_beside_the_21_regions_of_the_largest_testbed(traffic_by_testbed):
+    (backbone,) = traffic_by_testbed["xlarge"]["backbone"]
+    assert backbone.peer_count <= 21 + 8
