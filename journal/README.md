@@ -27,6 +27,7 @@ describes the code of its time, and a later one may replace it; the [manual](../
 | [Why does large data move in pieces?](bulk-data.md) | One large message stalled every leader in turn. |
 | [Where do old results go?](archive.md) | To an object store, because no disk holds a year of them. |
 | [Who may erase an archived object?](archive-ownership.md) | The history that wrote it, until an operator hands it over. |
+| [What was checked before the release?](release-check.md) | The promises under faults, the upgrade, and 10,707 seeds, of which 22 failed. |
 | [How are rare failures tested?](fault-simulation.md) | The production nodes run on a virtual clock, network and disk. |
 
 ## Devices and routes

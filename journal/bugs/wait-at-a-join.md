@@ -27,7 +27,8 @@ That ratio is then up to 0.87 standard deviations of the difference, and grows w
 **A regression.** On `superconducting`, whose links retry once in 1,000 pairs, the normal approximation gave ordinary circuits 5 to 171 executions instead of one, and an independent tester's submissions were refused.
 My first repair limited the deviation to the mean time of the retries. The next tester then measured 2.5 times the binomial error on links that retry 2% of their attempts, without readout errors.
 A rare wait's variance over its mean is one whole retry. What makes it harmless on `superconducting` are the readout error and the decay during a measurement, so the model now adds both to the mean.
-With the readout error alone, a program that set it to 0 got one execution for each shot. A statistic that suppresses both errors, such as a majority vote, can still get too few executions on such links.
+With the readout error alone, a program that set it to 0 got one execution for each shot. A statistic that suppresses both errors can still get too few executions on such links.
+A third tester measured that for a qubit whose expected outcome is 0: 1.32 to 1.55 times the binomial error with a measurement of 30 ms, and 1.01 with 0.1 ms. The case of 30 ms in the second test below is an expected failure.
 `test_join_adds_no_executions_on_links_that_almost_never_retry` and `test_executions_cover_a_rare_retry_at_a_join` show the two sides.
 
 **Not modelled.** A gate's queue behind the program's other gates on its link counts as one wait. The summed error rate of all those gates' qubits offsets that, by my estimate for up to 16 gates at once.

@@ -590,11 +590,16 @@ def test_join_adds_no_executions_on_links_that_almost_never_retry(noise):
     assert join.demand.default_executions.join_wait_count == 2 and join.executions <= 2 * chain.executions
 
 
-@pytest.mark.parametrize("gate_count", [1, 2, 5])
-def test_executions_cover_a_rare_retry_at_a_join(gate_count):
+SLOW_MEASUREMENT = expect_failure("an expected 0 does not decay during its measurement", "assert correlation ==")
+
+
+@pytest.mark.parametrize(
+    ("gate_count", "measurement_us"), [(1, 1), (2, 1), (5, 1), pytest.param(2, 30_000, marks=SLOW_MEASUREMENT)]
+)
+def test_executions_cover_a_rare_retry_at_a_join(gate_count, measurement_us):
     """A retry in only one of the chains makes the excited qubit wait for 10 ms, and else it hardly waits."""
     fields = {"success_probability": 0.98, "attempt_period_us": 10_000, "memory_loss_probability": 0}
-    testbed = replace(JOIN_TESTBED, measurement_duration_us=1, **fields)
+    testbed = replace(JOIN_TESTBED, measurement_duration_us=measurement_us, **fields)
     source = build_join_source("cz q[0], q[1]; cz q[2], q[3];" * gate_count + "x q[1]; cz q[1], q[2];")
     correlation = compile_source(source, testbed, **JOIN_OPTIONS).demand.default_executions.shot_correlation
     qubit_count, decay_probability = 4, 10 / testbed.t1_ms
